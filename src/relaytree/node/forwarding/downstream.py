@@ -216,7 +216,9 @@ class DownstreamManager:
         if isinstance(request, Subscribe) and kind is RequestKind.REPAIR:
             self._displace_repairs(link, load, request.viewer_count)
         total_load = admission.add_load(link.load, load)
-        limit_kind = RequestKind.REPAIR if node.plan.is_event_branch(request.channel, link.target) else kind
+        follows_shed_repair = isinstance(request, Subscribe) and request.follows_shed_repair
+        may_use_spare = follows_shed_repair or node.plan.is_event_branch(request.channel, link.target)
+        limit_kind = RequestKind.REPAIR if may_use_spare else kind
         if (refusal := self._check_capacity(link, total_load, limit_kind)) is not None:
             self._send_refusal(link, request.channel, request.subscription_id, refusal)
             return None
@@ -230,6 +232,8 @@ class DownstreamManager:
             downstream.repair_time_s = node.clock()
         elif kind is RequestKind.JOIN and node.overload.egress.is_valid(node.clock()):
             downstream.trial_end_s = node.overload.egress.add_load(load[0], node.clock())
+        if follows_shed_repair:
+            downstream.follows_shed_repair, downstream.repair_time_s = True, node.clock()
         link.load, link.downstreams[channel.index] = total_load, downstream
         link.shaper.set_load(total_load)
         channel.downstreams[link.target] = channel.waiting_downstreams[link.target] = downstream

@@ -264,6 +264,7 @@ class Downstream:
     next_sequence: int | None = None  # Of `Prepare`, and then of `Subscribe`.
     next_offset: int = 0
     has_takeover: bool = False  # Of `Prepare`, and then of `Subscribe`.
+    follows_shed_repair: bool = False  # Of `Subscribe`.
     subscribe_time_s: float = math.inf
     paced_queue: PacedQueue | None = None  # During a catch-up.
     slow_path_end_s: float = -math.inf  # Until this time its path counts as slow, because its backlog was abandoned.
@@ -437,6 +438,7 @@ class NodeState:
         self.overload = OverloadState(name)
         self.report_callback: Callable[[], None] = lambda: None
         self.channels: dict[int, Channel] = {}
+        self.shed_repair_epochs: dict[int, int | None] = {}  # By channel: the epoch in which a repair was last shed.
         self.channel_table = ChannelTable()
         self.incoming_links: dict[int, IncomingLink] = {}  # By source.
         self.outgoing_links: dict[int, OutgoingLink] = {}  # By target.

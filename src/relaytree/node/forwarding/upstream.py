@@ -207,6 +207,8 @@ class UpstreamManager:
         channel = upstream.channel
         channel.overload = refusal
         channel.is_shed |= upstream.phase is Phase.GRANTED
+        if upstream.is_repair:
+            self._node.shed_repair_epochs[channel.index] = self._node.plan.epoch
         if channel.is_shed:
             self._node.note_slow_path(channel)
         if upstream.is_join_on_trial(self._node.clock()):  # No stream depends on it, so nothing is repaired.
@@ -692,7 +694,14 @@ class UpstreamManager:
         upstream.is_behind_origin = channel.is_behind_origin
         subscribe.next_sequence, subscribe.has_takeover = _find_next_sequence(upstream), channel.has_takeover
         subscribe.next_offset = frames.get_forwarded_size(channel) if subscribe.next_sequence else 0
+        subscribe.follows_shed_repair = upstream.kind is RequestKind.JOIN and self._has_shed_repair(channel)
         self._node.send_to_parent(upstream.link, subscribe)
+
+    def _has_shed_repair(self, channel: Channel) -> bool:
+        """Return whether an overload has ended a repair here or below, and no epoch can give its retry a route."""
+        node = self._node
+        was_shed = not node.has_leader and node.shed_repair_epochs.get(channel.index) == node.plan.epoch
+        return was_shed or any(each.follows_shed_repair for each in channel.waiting_downstreams.values())
 
     def _compute_extra_timeout_s(self, channel: Channel, link: IncomingLink) -> float:
         """Return how much longer than with the default bound a request may take: to the origin, or for a handshake."""

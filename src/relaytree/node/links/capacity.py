@@ -40,6 +40,7 @@ class _Sample(NamedTuple):
     received_kbit: float
     lag_s: float
     load_kbps: float
+    replayed_kbit: float  # Part of `received_kbit`.
 
 
 class CapacityEstimator:
@@ -53,6 +54,7 @@ class CapacityEstimator:
         self._queued_kbps = self._peak_kbps = 0.0  # The rate of the latest queue, and the highest since then.
         self.load_kbps = self.lag_s = self.queue_duration_s = 0.0  # The load is the sum of the channels' mean rates.
         self._carried_kbps = 0.0  # The highest recent rate over a keyframe interval that left no queue.
+        self.replayed_size = 0  # The bytes of all requested frames. The caller adds to it.
         self.has_queue = False
         self.has_recovered = False  # The latest queue ended in a burst above its load, so it was only a stall.
         self._free_share = _DRAIN_SHARE  # What joins leave free. Each overload raises it, because rates vary.
@@ -107,7 +109,8 @@ class CapacityEstimator:
         return self.is_overloaded and self.capacity_kbps < self.load_kbps / 2
 
     def record_sample(self, received_size: int, lag_s: float, load_kbps: float, now_s: float) -> None:
-        samples, sample = self._samples, _Sample(now_s, received_size * KBIT_PER_BYTE, lag_s, load_kbps)
+        samples = self._samples
+        sample = _Sample(now_s, received_size * KBIT_PER_BYTE, lag_s, load_kbps, self.replayed_size * KBIT_PER_BYTE)
         if samples and not (samples[0].load_kbps or self.lag_s):
             samples.clear()
         if samples and load_kbps < samples[0].load_kbps:
@@ -234,7 +237,10 @@ class CapacityEstimator:
         load_kbps = max(1.0, sum(each.load_kbps for each in self._samples) / len(self._samples))
         # The part of a keyframe interval that has no samples counts at the mean rate.
         missing_s = max(CHECK_INTERVAL_S, RECOVERY_BOUND_S - duration_s)
-        return ((last.received_kbit - first.received_kbit) / load_kbps + missing_s) / (duration_s + missing_s)
+        sent_kbit = last.received_kbit - first.received_kbit
+        if not self.is_short:  # The queue of a replay then drains without shedding.
+            sent_kbit -= last.replayed_kbit - first.replayed_kbit
+        return (max(sent_kbit, 0.0) / load_kbps + missing_s) / (duration_s + missing_s)
 
 
 def _compute_rate_kbps(last: _Sample, first: _Sample, burst_s: float = 0.0) -> float:

@@ -139,6 +139,8 @@ class IncomingLinkManager:
         if data[0] == MessageKind.FRAME:
             frames.receive_live_frame(self._node, upstream, data)
             return
+        if data[0] == MessageKind.FRAGMENT:
+            link.capacity.replayed_size += len(data)
         if not is_end_of_frame(data):
             self.token_wait_end_s = now_s + TOKEN_WAIT_DURATION_S
         frames.receive_fragment(self._node, upstream, data)

@@ -104,6 +104,7 @@ class Subscribe(Message, tag=1):
     next_sequence: Counter | None = None  # Where the child continues a catch-up.
     next_offset: Counter = 0  # The child has this many bytes of that frame's payload.
     has_takeover: bool = False  # The child's catch-up includes a retained GOP; see `KeepaliveKind.TAKEOVER`.
+    follows_shed_repair: bool = False  # This join may use the failure spare, as that repair did.
 
 
 class UpdateDemand(Message, tag=2):
