@@ -23,3 +23,16 @@ A link *from* the relay can also stay reserved for over 1.4 s after the verdict,
 no improvement on real processes, and was not kept.
 
 **Test.** `tests/planning/test_paused_relays.py`.
+
+## Second fix
+
+Simulations with verdicts after 0.7 to 1.05 s showed three more causes.
+
+| cause | fix |
+| --- | --- |
+| The target's handshake with the paused relay was pending, so it did not report the link as closed. The release came 1.6 s after the verdict. | A limit of 0 abandons the handshake. |
+| The target kept the silent connection until its timeout of 1 s. | The epoch with that limit closes it. |
+| Each epoch cancelled a pending repair at a third source, sometimes just before its grant. | It continues unless the epoch changes a parent or raises a parent's limit. |
+
+Of 96 pauses, 4 ended a stream before, and 1 after. That one is the expected failure: its releases take six epochs. A variant that did not retry the parents
+directly after the third source's answer passed it too, but can delay a raised parent by a backoff. The case was not repeated on real processes.

@@ -52,6 +52,8 @@ from relaytree.node.recovery.ranges import OPEN_END, FrameRange
 
 # Ends a request or a probe that circulates among nodes whose epochs disagree.
 MAX_HOP_COUNT = 64
+# As a share of a channel's rate. Successive epochs change limits by less without any new route.
+_MIN_RAISE_SHARE = 0.05
 
 ChannelMessage = Ready | Keepalive | Grant | Refuse | PathNotice | ReplayLimit
 
@@ -234,11 +236,25 @@ class UpstreamManager:
             self.close_upstream(candidate)
         if parents[0] != channel.parents[0] and channel.slowdown_deadline_s < math.inf:
             self._shorten_replay(channel)
+        elif candidate is not None and parents == channel.parents and self._is_fallback_still_required(candidate):
+            channel.retry_time_s = self._node.clock()  # The parents are asked again after its answer.
+            return
         # A repair causes an epoch every 0.15 s. Each permits one retry, and only a new route restarts the backoff.
         retry_count = channel.retry_count if parents == channel.parents and not channel.is_healthy else 0
         channel.parents = parents
         self.allow_retry(channel)
         channel.retry_count = retry_count
+
+    def _is_fallback_still_required(self, candidate: Upstream) -> bool:
+        """Return whether `candidate` is a repair at a third source, and the new epoch raises no parent's limit."""
+        node, parents, rows = self._node, candidate.channel.parents, self._node.plan.incoming_links
+        if not candidate.is_repair or candidate.link.source in parents:
+            return False
+        for parent in rows.keys() & parents:
+            link, min_raise_kbps = node.incoming_links.get(parent), _MIN_RAISE_SHARE * candidate.rate_kbps
+            if link is None or rows[parent].limit_kbps > link.row.limit_kbps + min_raise_kbps:  # The former row.
+                return False
+        return True
 
     def _is_backup_join_superseded(self, candidate: Upstream, primary: int) -> bool:
         """Return whether the new epoch has raised the join limit of a long link from `primary` for a reported join.

@@ -172,6 +172,8 @@ class IncomingLinkManager:
                 continue
             link = links[source]
             link.row = row
+            if link.is_silent and not row.limit_kbps:  # The repairs of its channels may wait for its reservation.
+                self._disconnect_source(link)
             self.close_if_unused(link)
             if link not in self.reconnect_times_s:
                 self._connect_link(link)
@@ -183,7 +185,10 @@ class IncomingLinkManager:
             self.reconnect_times_s.pop(link, None)
 
     def close_if_unused(self, link: IncomingLink) -> None:
-        if not link.row.limit_kbps and not link.upstreams and link.connection is not None:
+        """Also abandon a handshake. With a paused source, its timeout would delay the release of the reservation."""
+        is_open = link.connection is not None or link.connecting_epoch is not None
+        if not link.row.limit_kbps and not link.upstreams and is_open:
+            link.connecting_epoch = None
             self._disconnect_source(link)
             self._node.report_callback()
 
