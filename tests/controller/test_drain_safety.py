@@ -157,3 +157,25 @@ def test_lost_origin_is_unsafe_while_its_channel_has_no_other_publisher() -> Non
     assert find_obstacle(driver, target, {ORIGIN: NodeReport(ORIGIN, 0, 1, published_channels=[0])}) == expected
     assert find_obstacle(driver, target, {ORIGIN: None}, watched_channels=[0]) == expected
     assert find_obstacle(driver, target, {ORIGIN: NodeReport(ORIGIN, 0, 1, child_subscription_count=1)})[0] is None
+
+
+@pytest.mark.parametrize("change", ["none", "leader", "retry", "departure"])
+@pytest.mark.parametrize("is_trunk", [False, True])
+def test_drain_target_without_an_alternative_serves_again_after_its_fault(is_trunk: bool, change: str) -> None:
+    pairs = {(channel, 3) for channel in range(3)}
+    driver = EngineDriver(create_diamond(channel_count=3, second_path_mbps=1.8), pairs)
+    target = drain_target(driver, "trunk:site-1/site-3" if is_trunk else f"node:{driver.plan.topology.nodes[1].name}")
+    driver.engine.set_lost(target.nodes, target.trunks)
+    refused_pairs = pairs - set(driver.settle(10).served_pairs)
+    if change == "leader":
+        driver = EngineDriver(driver.plan, driver.pairs)
+        driver.settle(10)
+    assert refused_pairs and find_obstacle(driver, target, {})[0] is not None
+    if change in ("retry", "departure"):
+        driver.set_viewers(refused_pairs, 0)
+    driver.engine.set_lost(frozenset(), frozenset())
+    driver.run_for(1)
+    if change == "retry":
+        driver.set_viewers(refused_pairs, 1, is_blocked=True)
+    assert set(driver.settle(10).served_pairs) == driver.pairs
+    assert (find_obstacle(driver, target, {})[0] is None) == (change == "departure")

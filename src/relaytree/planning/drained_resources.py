@@ -2,6 +2,7 @@
 
 A drained resource is *evacuated* once a plan has no route through it. That follows from the saved plan, so a new leader
 finds the same ones. They are closed to every tree, except in an epoch that reacts to a fault of something in service.
+One that a fault empties by refusing its viewers is only *interrupted*, and stays open until those could return.
 """
 
 import numpy as np
@@ -10,6 +11,7 @@ from relaytree.model.directives import Directives
 from relaytree.model.plan import Plan
 from relaytree.model.route_senders import find_route_senders
 from relaytree.model.topology import Topology
+from relaytree.planning.failures.disconnected_pairs import RETURN_DURATION_S
 from relaytree.planning.failures.slow_links import MIN_EXCESS_MS
 from relaytree.planning.routing.site_graph import SiteGraph
 from relaytree.planning.tables.network import Network
@@ -19,28 +21,37 @@ _Resources = frozenset[int | tuple[int, int]]  # Nodes, and (source_site, target
 
 
 class DrainedResources:
-    def __init__(self, network: Network, graph: SiteGraph, saved_plan: Plan) -> None:
+    def __init__(self, network: Network, graph: SiteGraph, saved_plan: Plan, interrupted: _Resources) -> None:
         self._network, self._graph, self._plan = network, graph, saved_plan
-        self._drained, self.evacuated = _list_drained(saved_plan.directives), _find_evacuated(saved_plan)
+        self._drained, self._unused = _list_drained(saved_plan.directives), _find_evacuated(saved_plan)
+        self.interrupted, self.evacuated = interrupted, self._unused - interrupted
+        self._possibly_interrupted: _Resources = frozenset()  # Those that only the next plan's new losses have added.
+        self.interruption_end_s: float | None = None
         self._impaired: _Resources = frozenset()
         self._faults: _Resources = saved_plan.lost_nodes | saved_plan.lost_trunks
+        self._lost = self._faults
         self._is_reopened = bool(_list_present(saved_plan.topology) - _list_present(network.topology) - self.evacuated)
         self.evacuated_epoch = saved_plan.epoch
 
     def update_levels(self, directives: Directives, impaired: _Resources, lost: _Resources) -> None:
         """Write `drain_level` and `is_closed`. `impaired` has the slow resources and the nodes that are stopping."""
-        self._drained = _list_drained(directives)
+        if lost - self._lost:
+            self._possibly_interrupted |= self._drained - self.evacuated - self.interrupted
+        self._drained, self._lost = _list_drained(directives), lost
+        self.interrupted = (self.interrupted | self._possibly_interrupted) & self._drained
         self.evacuated &= self._drained
         self._is_reopened |= self._has_resource_in_use(((impaired | lost) ^ self._faults) | (self._impaired & lost))
         self._impaired, self._faults = impaired - lost, impaired | lost
         self._write_levels()
 
-    def close_evacuated(self, plan: Plan) -> bool:
+    def close_evacuated(self, plan: Plan, now_s: float) -> bool:
         """Close what the latest plan does not use. Returns whether `evacuated` has changed."""
         old_plan, old_evacuated, self._plan = self._plan, self.evacuated, plan
         is_same = plan.routes is old_plan.routes and plan.lost_nodes == old_plan.lost_nodes
         if not (is_same and plan.directives == old_plan.directives):
-            self.evacuated = _find_evacuated(plan)
+            self._unused = _find_evacuated(plan)
+        self._update_interrupted(old_plan, plan, now_s)
+        self.evacuated = self._unused - self.interrupted
         if self.evacuated - old_evacuated or _list_drained(plan.directives) - _list_drained(old_plan.directives):
             self.evacuated_epoch = plan.epoch
         is_changed = self.evacuated != old_evacuated or (self._is_reopened and self.evacuated)
@@ -49,6 +60,17 @@ class DrainedResources:
             self._write_levels()
             self._graph.update_arcs()
         return self.evacuated != old_evacuated
+
+    def _update_interrupted(self, old_plan: Plan, plan: Plan, now_s: float) -> None:
+        if len(plan.refusals) <= len(old_plan.refusals):
+            self.interrupted -= self._possibly_interrupted
+        self.interrupted, self._possibly_interrupted = self.interrupted & self._unused, frozenset()
+        if not self.interrupted or (self._lost and len(plan.refusals)):
+            self.interruption_end_s = None
+        elif self.interruption_end_s is None:
+            self.interruption_end_s = now_s + RETURN_DURATION_S
+        elif now_s >= self.interruption_end_s:
+            self.interrupted, self.interruption_end_s = frozenset(), None
 
     def _has_resource_in_use(self, resources: _Resources) -> bool:
         """Stopping an evacuated resource is no fault, nor is the loss of the trunks of a site that was stopped."""

@@ -269,7 +269,8 @@ class PlanningEngine:
 
     def get_drain_progress(self) -> DrainProgress:
         is_moving = self._is_availability_stale or self._planner.evacuation.deadline_s is not None
-        return DrainProgress(self._planner.drains.evacuated_epoch, None if is_moving else self.plan.epoch)
+        drains = self._planner.drains
+        return DrainProgress(drains.evacuated_epoch, None if is_moving else self.plan.epoch, drains.interrupted)
 
     def add_credentials(self, credentials: tuple[Credential, ...]) -> None:
         if (directives := self._directives.add_credentials(credentials)) != self._directives:
@@ -439,7 +440,7 @@ class PlanningEngine:
             self.set_topology(compute_target_topology(self.plan))
 
     def _close_evacuated_resources(self) -> None:
-        if self._planner.drains.close_evacuated(self.plan):
+        if self._planner.drains.close_evacuated(self.plan, self._planner.editor.now_s):
             self._invalidate_availability()
 
     def _create_planner(self, topology: Topology) -> Planner:
@@ -466,6 +467,7 @@ class PlanningEngine:
         yield None if self._migration is None else self._migration.deadline_s, Cause.REQUEST
         yield self._surge_s, Cause.DEMAND
         yield planner.demand.viewer_edges.get_deadline_s(), Cause.DEMAND
+        yield planner.drains.interruption_end_s, Cause.REQUEST
         yield planner.lost_origins.get_deadline_s(), Cause.RELEASE
         yield planner.disconnected_pairs.get_deadline_s(), Cause.RELEASE
         is_handover = planner.evacuation.is_handover_running()

@@ -75,12 +75,12 @@ class Planner:
         self.resolver = CongestionResolver(self.network, self.graph, self.demand, self.editor)
         self.router = Router(self.network, self.graph, self.demand, self.editor, self.resolver)
         self.events = EventCapacity(self.network, self.demand, self.editor, self.router)
-        self.drains = DrainedResources(self.network, self.graph, saved_plan)
+        self._saved_state, self._encoded_state = decode_state(saved_plan.planner_state), saved_plan.planner_state
+        self.drains = DrainedResources(self.network, self.graph, saved_plan, self._saved_state.interrupted_resources)
         self._evacuated = self.drains.evacuated  # Those that the backup routes avoid.
         self.evacuation = Evacuation(self.network, self.graph, self.demand, self.editor)
         self.reconciler = Reconciler(self.network, self.demand, self.editor, self.resolver, self.router)
         self.descriptors = ChannelDescriptors(self.network, self.demand, self.editor, self.router, descriptors)
-        self._saved_state, self._encoded_state = decode_state(saved_plan.planner_state), saved_plan.planner_state
         retained_nodes = self._saved_state.retained_nodes
         self.lost_origins = LostOrigins(self.network, self.demand, saved_plan.lost_nodes, retained_nodes)
         self.disconnected_pairs = DisconnectedPairs(self.network, self.graph, self._saved_state.disconnected_channels)
@@ -106,6 +106,7 @@ class Planner:
         state.disconnected_channels = self.disconnected_pairs.channel_bitmaps
         state.retained_nodes, state.slow_resources = self.lost_origins.node_bitmaps, self.slow_links.list_saved_rows()
         state.lanes, state.slow_retentions = self.lanes.saved_lanes, self.slow_links.saved_retentions
+        state.interrupted_resources = self.drains.interrupted
         if state != self._saved_state:
             self._saved_state, self._encoded_state = state, encode_state(state)
         return self._encoded_state

@@ -27,6 +27,7 @@ class PlanStatistics(msgspec.Struct, frozen=True):
 class DrainProgress(msgspec.Struct, frozen=True):
     evacuated_epoch: int  # No plan since this one has a route through a resource that is evacuated now.
     settled_epoch: int | None  # It has every move off the drained resources that is possible. None: moves continue.
+    interrupted: frozenset[int | tuple[int, int]] = frozenset()  # `DrainedResources.interrupted`.
 
 
 @dataclass(frozen=True, eq=False)

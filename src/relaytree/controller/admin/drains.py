@@ -147,6 +147,8 @@ def find_obstacle(
         for origin in origins
     ]
     target = target._replace(nodes=target.nodes - origins)
+    if progress.interrupted & {*target.nodes, *target.trunks}:
+        obstacles.append(("viewers that a fault has left without a path may return to it", False))
     if not (dependent_sites := find_dependent_sites(plan, target)):
         obstacles.append((describe_remaining_traffic(plan, target, reports, progress.evacuated_epoch), False))
     else:

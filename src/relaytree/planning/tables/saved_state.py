@@ -36,6 +36,7 @@ class SavedState(msgspec.Struct, array_like=True):
         list[float]
     ] = []  # The rows of `LaneLayout.spare_kbps` for which the standbys were chosen.
     slow_retentions: list[SavedRetention] = []
+    interrupted_resources: frozenset[int | tuple[int, int]] = frozenset()  # `DrainedResources.interrupted`.
 
 
 def encode_state(state: SavedState) -> bytes:
