@@ -8,6 +8,9 @@
 
 **Fix.** A stream starts between two arrivals only while the newest data is within the delay bound, or 0.4 s. Otherwise it waits for the next frame or keepalive.
 
-**Cost.** That wait. With 40 other seeds of that test, one still has such a stream, whose newest frame arrived late.
+**Second fix.** With 40 other seeds of that test, one still had such a stream, whose newest frame arrived late. That prevented a start only on a path that was known to be slow.
+It now also does if the frame's delay has grown by 80 ms, which no offset of the clocks explains. A unit test shows this case; over 90 further simulations did not, even without the fix.
 
-**Test.** `test_resume_does_not_start_on_a_newest_frame_that_is_late` in `tests/node/viewers/test_feed.py`.
+**Cost.** That wait. A request gets 503 if no frame is on time before its deadline.
+
+**Test.** `test_resume_does_not_start_on_a_newest_frame_that_is_late` and `test_no_stream_starts_on_frames_that_a_growing_queue_has_made_late` in `tests/node/viewers/test_feed.py`.

@@ -151,7 +151,7 @@ def test_joins_avoid_a_gateway_whose_throttled_ingress_has_lost_its_channels(rat
     assert network.processes[2].core.get_overload() is not None
 
 
-@pytest.mark.parametrize("delay_ms", [10, pytest.param(250, marks=pytest.mark.xfail(reason="X8"))])
+@pytest.mark.parametrize("delay_ms", [10, 250])
 def test_join_far_below_the_real_capacity_has_no_trial(delay_ms):
     channels = [replace(create_channel(index, 2000), keyframe_ratio=15) for index in range(4)]
     scenario = Scenario(create_topology([1], create_chain(1, delay_ms), channels), np.empty(0, DEMAND_DTYPE))
@@ -163,6 +163,22 @@ def test_join_far_below_the_real_capacity_has_no_trial(delay_ms):
     sinks = cluster.add_viewers(2, 1)
     cluster.network.run_for(0.35 + 2 * delay_ms / 1000)
     assert sinks[0].frame_count > 0
+
+
+@pytest.mark.parametrize(
+    ("delay_ms", "jitter_ms"),
+    [(60, 30), (100, 50), (250, 50), pytest.param(250, 125, marks=pytest.mark.xfail(reason="X8"))],
+)
+def test_jitter_refuses_no_join_far_below_the_real_capacity(delay_ms, jitter_ms):
+    for seed in range(4):
+        cluster = start_cluster([1], create_chain(1, delay_ms), channel_count=3, seed=seed, bitrate_kbps=2000)
+        cluster.network.jitter_share = jitter_ms / delay_ms
+        limit_trunk_rate(cluster, 0, 1, 32_000)
+        for channel in range(2):
+            cluster.add_viewers(channel, 1)
+        sinks = cluster.add_viewers(2, 1, delay_s=8.0)
+        cluster.network.run_for(8.0 + RECOVERY_BOUND_S)
+        assert sinks[0].frame_count > 0, (seed, sinks[0].refusal)
 
 
 def test_throttled_relay_ends_no_stream_that_has_another_path():

@@ -45,6 +45,19 @@ def test_stream_that_several_slightly_slower_trunks_make_late_is_ended():
     assert sinks[0].refusal.reason == "delay"
 
 
+@pytest.mark.parametrize(("delay_s", "expected_reason"), [(0.082, "delay"), (0.072, None)])
+def test_small_excesses_of_many_trunks_end_only_a_late_stream(delay_s, expected_reason):
+    cluster = start_cluster([1] * 5, [create_trunk(site, site + 1, delay_ms=60) for site in range(5)])
+    sinks = cluster.add_viewers(0, 5)
+    cluster.network.run_for(5.0)
+    deadline_s = cluster.network.now_s + RECOVERY_BOUND_S
+    for site in range(5):
+        set_trunk_delay(cluster, site, site + 1, delay_s)
+    cluster.network.run_for(8.0)
+    assert max(list_late_times_s(sinks), default=0.0) < deadline_s
+    assert (sinks[0].refusal and sinks[0].refusal.reason) == expected_reason
+
+
 def test_late_stream_moves_to_another_path_before_it_is_ended():
     trunks = [create_trunk(0, 1), create_trunk(1, 2, delay_ms=100), create_trunk(0, 2, price=5.0, delay_ms=105)]
     cluster, sinks = start_stream(trunks, edge=2, delay_bound_ms=200)

@@ -781,6 +781,20 @@ def test_fall_of_the_frame_rate_does_not_expire_a_buffered_resume(path_delay_s: 
     assert sink.items == missed + live
 
 
+@pytest.mark.parametrize("is_resume", [False, True])
+def test_no_stream_starts_on_frames_that_a_growing_queue_has_made_late(is_resume: bool) -> None:
+    edge = Edge()
+    edge.add_viewer()
+    edge.create_frames(25)
+    late = deliver_with_growing_delay(edge, 6, 0.45)
+    sink = edge.add_viewer(after=late[-1] if is_resume else None)
+    edge.create_frames(3)
+    assert sink.items == []
+    edge.origin_offset_s += 0.45
+    live = edge.create_frames(1)
+    assert sink.items == (list(range(late[-1] + 1, live[0] + 1)) if is_resume else live)
+
+
 def test_resume_does_not_start_on_a_newest_frame_that_is_late() -> None:
     edge = Edge()
     edge.add_viewer()

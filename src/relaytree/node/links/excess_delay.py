@@ -7,6 +7,8 @@ from relaytree.node.links.wire import Heartbeat
 
 _SAMPLE_COUNT = 3
 _MIN_EXCESS_MS = 20.0  # A busy host also lengthens round trips, which must not make the planner avoid a link.
+# A path near its delay bound consists of long links, whose small excesses add up.
+_MIN_LONG_LINK_DELAY_MS, _MIN_LONG_LINK_EXCESS_MS = 40.0, 3.0
 _MAX_DRIFT_PER_PING_MS = 0.5
 # Each change causes a notice for every channel to every descendant, so the value changes in steps of this factor.
 _STEP_FACTOR = 1.25
@@ -38,5 +40,6 @@ class ExcessDelayMeter:
         excess_ms = min(self._round_trips_ms) - min(min_round_trip_ms / 2, planned_delay_ms) - planned_delay_ms
         if self.excess_ms / _STEP_FACTOR**2 <= excess_ms <= self.excess_ms:
             return False
-        previous_ms, self.excess_ms = self.excess_ms, _STEP_FACTOR * excess_ms if excess_ms > _MIN_EXCESS_MS else 0.0
+        min_excess_ms = _MIN_LONG_LINK_EXCESS_MS if planned_delay_ms >= _MIN_LONG_LINK_DELAY_MS else _MIN_EXCESS_MS
+        previous_ms, self.excess_ms = self.excess_ms, _STEP_FACTOR * excess_ms if excess_ms > min_excess_ms else 0.0
         return self.excess_ms != previous_ms

@@ -1,6 +1,9 @@
 """The *lag* of a link: its queueing delay outside the sender's token bucket. See journal/overload.md."""
 
 import math
+import statistics
+from collections import deque
+from itertools import pairwise
 
 from relaytree.model.sizing import KBIT_PER_BYTE
 from relaytree.node.links.wire import Heartbeat
@@ -19,6 +22,8 @@ _SMOOTHING_FACTOR = 0.25
 # A lag below `MAX_ADMISSION_LAG_S` counts only above a multiple of the mean of this many samples without a queue.
 _JITTER_SAMPLE_COUNT = 200
 _JITTER_FACTOR, _SENSITIVE_JITTER_FACTOR = 5, 1.5
+_MIN_PING_COUNT, _MAX_PING_COUNT = 4, 17
+_MAX_READ_JITTER_S = 0.005  # The ticks of two nodes that do not wait for a CPU cause less.
 
 
 class LagMeter:
@@ -30,8 +35,13 @@ class LagMeter:
         self._partial_read_share = 0.0  # A moving average of whether a check finds an incomplete message.
         self.reset_connection()
 
+    @property
+    def has_jitter(self) -> bool:
+        """Whether the path's jitter alone separates the parts of a message, as a bottleneck does."""
+        return self._ping_jitter.jitter_s > _MAX_READ_JITTER_S
+
     def reset_connection(self) -> None:
-        self._baseline = _TransitBaseline()
+        self._baseline, self._ping_jitter = _TransitBaseline(), _PingJitter()
         self.discard_heartbeat()
 
     def discard_heartbeat(self) -> None:
@@ -50,6 +60,8 @@ class LagMeter:
 
     def record_heartbeat(self, heartbeat: Heartbeat, received_size: int, is_after_stall: bool, now_s: float) -> None:
         """With `is_after_stall`, the heartbeat may have waited for this process and not for the link."""
+        if heartbeat.ping_time_ms is not None:
+            self._ping_jitter.record_transit((heartbeat.send_time_ms - heartbeat.ping_time_ms) / 1000)
         excess_s = self._baseline.measure_excess_s(now_s - heartbeat.send_time_ms / 1000, now_s)
         lag_s = max(0.0, excess_s - heartbeat.token_wait_ms / 1000)
         if now_s - lag_s < self._interruption_end_s:
@@ -81,10 +93,26 @@ class LagMeter:
         if self._partial_read_share > _SMOOTHING_FACTOR:
             factor = _SENSITIVE_JITTER_FACTOR if self.is_sensitive else _JITTER_FACTOR
             max_noise_s = min(factor * self._jitter_s, MAX_ADMISSION_LAG_S)
+            max_noise_s = max(max_noise_s, min(factor * self._ping_jitter.jitter_s, MAX_LAG_S))
         else:
             max_noise_s = MAX_ADMISSION_LAG_S if self._previous_lag_s > MAX_ADMISSION_LAG_S else MAX_LAG_S
         self._previous_lag_s = lag_s if lag_s > max_noise_s else 0.0
         return self._previous_lag_s
+
+
+class _PingJitter:
+    """The median change between the transit times of consecutive pings. They do not pass the queue of the frames."""
+
+    __slots__ = ("_transits_s", "jitter_s")
+
+    def __init__(self) -> None:
+        self.jitter_s = 0.0
+        self._transits_s: deque[float] = deque(maxlen=_MAX_PING_COUNT)
+
+    def record_transit(self, transit_s: float) -> None:
+        self._transits_s.append(transit_s)
+        if len(self._transits_s) >= _MIN_PING_COUNT:
+            self.jitter_s = statistics.median_low(abs(new - old) for old, new in pairwise(self._transits_s))
 
 
 class _TransitBaseline:

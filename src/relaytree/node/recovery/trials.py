@@ -43,7 +43,8 @@ def check_admission(
     for estimator in list_estimators(node, link, kind, now_s):
         if not estimator.can_admit_load(rate_kbps, now_s):
             return describe_shortage(node, link, estimator, rate_kbps)
-    if kind is RequestKind.JOIN and link.saturation.would_saturate(link.capacity.load_kbps + rate_kbps, now_s):
+    would_saturate = link.saturation.would_saturate(link.capacity.load_kbps + rate_kbps, now_s)
+    if kind is RequestKind.JOIN and would_saturate and not link.lag.has_jitter:
         return _describe_saturation(node, link, rate_kbps)
     return None
 
@@ -65,6 +66,7 @@ def check_saturation(node: NodeState, link: IncomingLink, now_s: float) -> Refus
     for each in node.incoming_links.values():
         # One link that is known to be slow must not keep joins from the others.
         is_saturated = each.saturation.is_saturated and (each is link or not each.is_slow(now_s))
+        is_saturated &= not each.lag.has_jitter
         if is_saturated and each.capacity.load_kbps > each.capacity.compute_recent_rate_kbps():
             return _describe_saturation(node, each, 0.0)
     return None
@@ -95,7 +97,7 @@ def check_replay(
 def _may_exceed_capacity(node: NodeState, upstream: Upstream, now_s: float) -> bool:
     """Return whether a join needs a trial although no queue has shown a capacity."""
     link, overload = upstream.link, node.overload
-    if link.row.fixed_delay_ms > _MAX_UNMEASURED_TRIAL_DELAY_MS:
+    if link.row.fixed_delay_ms > _MAX_UNMEASURED_TRIAL_DELAY_MS or link.lag.has_jitter:
         return False
     has_headroom = link.saturation.has_headroom(overload.ingress.load_kbps + upstream.rate_kbps, now_s)
     return overload.is_near_capacity(upstream.rate_kbps, now_s) and not has_headroom

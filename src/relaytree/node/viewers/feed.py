@@ -232,7 +232,7 @@ class ChannelFeed:
     def _handle_timer(self) -> None:
         self._timer_deadline_s, self._cancel_timer = math.inf, None
         now_s, liveness = self._clock.get_time_s(), self._liveness
-        is_over_bound = bool(self._streaming) and liveness.silence_deadline_s < math.inf
+        is_over_bound = bool(self._streaming) and liveness.is_over_bound
         if now_s >= liveness.silence_deadline_s or (is_over_bound and self._data_plane.get_loss_cause(self._channel)):
             liveness.record_fault(now_s)
         send_time_s, repair_deadline_s = liveness.live_time_s, self._find_repair_deadline()
@@ -294,8 +294,9 @@ class ChannelFeed:
         return self._data_plane.find_contiguous_start(self._channel, self._admission.last_sequence) <= sequence
 
     def _admit_viewers(self, viewers: Collection[Viewer], now_s: float, live_sequence: int | None = None) -> None:
-        # The wall clocks may be offset, so they count only on a path that is known to be slow.
-        if viewers and now_s > self._frame_deadline_s and self._data_plane.get_loss_cause(self._channel):
+        # The wall clocks may be offset, so they count only if the delay has grown, or the path is known to be slow.
+        is_late = bool(viewers) and now_s > self._frame_deadline_s
+        if is_late and (self._liveness.is_over_bound or self._data_plane.get_loss_cause(self._channel)):
             return
         frames, end_sequence = self._data_plane.get_buffered_frames(self._channel), self._admission.last_sequence + 1
         for viewer, first_sequence, first_frame in self._admission.select_starts(viewers, now_s, live_sequence):

@@ -152,6 +152,11 @@ class LivenessEstimator:
         self._delay_bound_s = delay_bound_s
         self._max_silence_s = arrival_interval_s + _OUTAGE_SILENCE_S
 
+    @property
+    def is_over_bound(self) -> bool:
+        """Whether the delay of the newest live frame has grown beyond the bound, and no fault has followed."""
+        return self.silence_deadline_s < math.inf
+
     def is_fresh(self, now_s: float) -> bool:
         return now_s - self.live_time_s < PARENT_TIMEOUT_S
 
