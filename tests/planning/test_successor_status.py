@@ -1,7 +1,9 @@
 """A channel leaves a working origin only for one that answers pings, and a handover requires probed trunks."""
 
 import pytest
+from msgspec.structs import replace
 
+from relaytree.model.directives import Directives
 from relaytree.model.origin_assignment import SuccessorStatus
 from relaytree.planning.engine import PlanningEngine
 from relaytree.planning.settings import PlannerSettings
@@ -60,3 +62,25 @@ def test_handover_returns_to_its_origin_if_a_probe_fails_meanwhile():
     driver.run_handovers()
     assert driver.get_origins() == [ORIGIN] * 4 and not driver.has_failed_over()
     assert all(each.is_offered for each in driver.plan.origin_assignments.values())
+
+
+@pytest.mark.parametrize("is_completed", [True, False])
+def test_long_links_of_a_successor_are_reserved_from_the_offer_on(is_completed):
+    def list_targets():
+        links = driver.plan.links
+        return set(links["target"][(links["source"] == BACKUP) & (links["limit_kbps"] > 0)].tolist())
+
+    topology = create_network()
+    trunks = tuple(replace(each, delay_ms=200.0) if each.sites in IDLE_TRUNKS else each for each in topology.trunks)
+    driver = OriginDriver(replace(topology, trunks=trunks))
+    driver.engine.set_successor_status(UNVERIFIED)
+    assert not list_targets()
+    driver.drain_origin()
+    driver.run_handovers()
+    assert (early_targets := list_targets())
+    if is_completed:
+        driver.engine.set_successor_status(VERIFIED)
+    else:
+        driver.engine.set_directives(Directives())
+    driver.run_handovers()
+    assert list_targets() >= early_targets if is_completed else not list_targets()

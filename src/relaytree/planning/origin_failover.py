@@ -24,18 +24,23 @@ from relaytree.planning.failures.slow_links import MIN_RETENTION_S
 from relaytree.planning.origin_moves import (
     MoveCondition,
     compute_tree_delay_ms,
+    find_long_links,
     find_tree_trunks,
     move_channels,
     try_moves,
 )
 from relaytree.planning.planner import Planner
 from relaytree.planning.routing.refusals import find_unserved_pairs
-from relaytree.planning.tables.state import WATCHED
+from relaytree.planning.tables.network import Network
+from relaytree.planning.tables.state import NO_LINK, WATCHED
 
 # The repair of a fault waits for the trial of the channels that it has left without capacity, so that has a limit.
 _MAX_TRIAL_BRANCH_COUNT = 50_000
 # Longer than the time after which the plan tries a slow trunk again.
 _RETURN_DELAY_S = 2 * MIN_RETENTION_S
+# A new link takes five times its delay until its first grant. From this delay on, that does not fit a handover's pause.
+_MIN_EARLY_LINK_DELAY_MS = 40.0
+_EARLY_LINK_KBPS = 200  # It has to cover only heartbeats, but a smaller reservation takes longer to release.
 
 
 class OriginInputs(NamedTuple):
@@ -91,6 +96,7 @@ class OriginFailover:
         self._successor_status = SuccessorStatus()
         # By channel with an offered or running handover: the idle trunks that the successor's routes use.
         self._handover_trunks: dict[int, set[tuple[int, int]]] = {}
+        self._handover_links: dict[int, set[tuple[int, int]]] = {}  # The same for the long links, by node indexes.
         self._accepted_channels: dict[int, set[int]] = {}  # By origin.
 
     def record_successor_status(self, status: SuccessorStatus) -> bool:
@@ -101,11 +107,23 @@ class OriginFailover:
     def find_handover_trunks(self) -> frozenset[tuple[int, int]]:
         """Return the trunks that handovers require in `SuccessorStatus.verified_trunks`."""
         self._handover_trunks = {
-            index: trunks
-            for index, trunks in self._handover_trunks.items()
-            if (each := self.assignments.get(index)) is not None and (each.is_offered or each.handover_epoch)
+            index: trunks for index, trunks in self._handover_trunks.items() if self._is_moving(index)
         }
         return frozenset[tuple[int, int]]().union(*self._handover_trunks.values())
+
+    def add_early_links(self, network: Network) -> NDArray[np.float64]:
+        """Add the long links of the successors' routes. Return, by link, the rate that connects them before a pause."""
+        self._handover_links = {index: each for index, each in self._handover_links.items() if self._is_moving(index)}
+        pairs = sorted(set[tuple[int, int]]().union(*self._handover_links.values()))
+        sources, targets = np.array(pairs, np.uint16).reshape(-1, 2).T
+        if (is_new := network.state.link_indexes[sources, targets] == NO_LINK).any():
+            network.add_links(sources[is_new], targets[is_new])
+        rates_kbps = np.zeros(network.link_count)
+        rates_kbps[network.state.link_indexes[sources, targets]] = _EARLY_LINK_KBPS
+        return rates_kbps
+
+    def _is_moving(self, index: int) -> bool:
+        return (each := self.assignments.get(index)) is not None and bool(each.is_offered or each.handover_epoch)
 
     def _has_unverified_trunks(self, index: int) -> bool:
         if (verified_trunks := self._successor_status.verified_trunks) is None:
@@ -455,6 +473,7 @@ class OriginFailover:
         def check_move(channel: int, was_served: NDArray[np.bool_], is_served: NDArray[np.bool_]) -> bool:
             if channel in offered:
                 self._handover_trunks[channel] = find_tree_trunks(network, channel) - used_trunks
+                self._handover_links[channel] = find_long_links(network, channel, _MIN_EARLY_LINK_DELAY_MS)
             return _is_lossless(channel, was_served, is_served)
 
         return successors.keys() - try_moves(inputs.planner, successors, check_move, is_kept=False)

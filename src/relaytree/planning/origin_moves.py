@@ -70,7 +70,7 @@ def try_moves(planner: Planner, origins: Mapping[int, int], condition: MoveCondi
 def compute_tree_delay_ms(network: Network, channel: int) -> float:
     """Return the delay of the slowest path of `channel`, for a frame that waits as long as every link permits."""
     state = network.state
-    nodes = np.flatnonzero((state.flags[channel, : len(state.nodes)] & ACTIVE != 0) & state.nodes["is_edge"])
+    nodes = _find_active_edges(network, channel)
     parents, delays_ms = state.parents[channel, nodes], np.zeros(len(state.nodes))
     links = state.links[state.link_indexes[parents, nodes]]
     hop_delays_ms = compute_hop_delay_ms(state.nodes, state.hops, links, links["queue_delay_ms"])
@@ -82,9 +82,22 @@ def compute_tree_delay_ms(network: Network, channel: int) -> float:
 def find_tree_trunks(network: Network, channel: int) -> set[tuple[int, int]]:
     """Return the source and target sites of the active branches of `channel` that cross a trunk."""
     state, sites = network.state, network.state.nodes["site"]
-    nodes = np.flatnonzero((state.flags[channel, : len(state.nodes)] & ACTIVE != 0) & state.nodes["is_edge"])
+    nodes = _find_active_edges(network, channel)
     sources, targets = sites[state.parents[channel, nodes]], sites[nodes]
     return set(zip(sources[sources != targets].tolist(), targets[sources != targets].tolist(), strict=True))
+
+
+def find_long_links(network: Network, channel: int, min_delay_ms: float) -> set[tuple[int, int]]:
+    """Return the source and target nodes of the active branches of `channel` whose hop has at least `min_delay_ms`."""
+    state, nodes = network.state, _find_active_edges(network, channel)
+    links = state.links[state.link_indexes[state.parents[channel, nodes], nodes]]
+    links = links[state.hops["delay_ms"][links["hop"]] >= min_delay_ms]
+    return set(zip(links["source"].tolist(), links["target"].tolist(), strict=True))
+
+
+def _find_active_edges(network: Network, channel: int) -> NDArray[np.intp]:
+    state = network.state
+    return np.flatnonzero((state.flags[channel, : len(state.nodes)] & ACTIVE != 0) & state.nodes["is_edge"])
 
 
 def _find_served_edges(network: Network, channels: NDArray[Any]) -> NDArray[np.bool_]:
