@@ -11,6 +11,7 @@ from relaytree.model.neighbors import Neighbor, NeighborTable
 from relaytree.model.node_plan import NodePlan
 from relaytree.node.control.client import ControlClient, open_frontend_connection
 from relaytree.node.control.peers import PeerService, TunnelRequest
+from relaytree.node.control.sessions import SessionPool
 from relaytree.node.control.tunnels import Tunnels
 from relaytree.runtime import messages
 from relaytree.runtime.config import Endpoint, assign_node_addresses
@@ -39,6 +40,7 @@ class Network:
         self.has_leader, self.direct_nodes = True, {0}
         self.connected_names: list[str] = []
         self.connection_count = 0
+        self.clients: list[ControlClient] = []
         self.cut_off_names: set[str] = set()  # Their first connection acts as a frontend that cannot reach the leader.
 
     async def start_server(self, endpoint: Endpoint) -> None:
@@ -65,6 +67,7 @@ class Network:
         node, credentials = SimulatedNode(NodePlan(NAMES[index])), load_credentials(self._directory, NAMES[index])
         client = ControlClient(node, f"site-{index}", [self.frontend], connect_frontend, tunnels=tunnels)
         peers.handlers[TunnelRequest] = partial(tunnels.serve_tunnel, client.find_route)
+        self.clients.append(client)
         self._stack.callback(asyncio.create_task(client.run()).cancel)
 
     async def _acknowledge(self, connection) -> None:
@@ -134,3 +137,27 @@ def test_nodes_of_a_site_have_different_neighbors_in_every_adjacent_site():
         assert {sites[name] for name in names} == {0, 1, 2} and sites[names[0]] == 1
         assert topology.nodes[node].name not in names
     assert len({names[-1] for names in selections}) == 3
+
+
+@pytest.mark.parametrize("is_neighbor_local", [False, True])
+async def test_node_reports_cut_trunks_only_through_a_neighbor_in_another_site(network, monkeypatch, is_neighbor_local):
+    """A neighbor in the node's own site may still use those trunks."""
+    create_tunnels = network.create_tunnels
+
+    async def create_tunnels_with_silent_site(index):
+        tunnels, peers = await create_tunnels(index)
+        if index:
+            neighbor = Neighbor("node-0", "site-1" if is_neighbor_local else "site-0", network.addresses[0])
+            tunnels.neighbors = neighbor, Neighbor("node-2", "center", network.addresses[2])
+        return tunnels, peers
+
+    monkeypatch.setattr(SessionPool, "get_silent_sites", lambda _pool: {"center"})
+    monkeypatch.setattr(network, "create_tunnels", create_tunnels_with_silent_site)
+    for index in range(2):
+        await network.start_node(index)
+    await wait_until(lambda: NAMES[1] in network.connected_names)
+    if is_neighbor_local:
+        await asyncio.sleep(1.0)
+        assert not network.clients[1]._cut_sites
+    else:
+        await wait_until(lambda: network.clients[1]._cut_sites == ("center",))

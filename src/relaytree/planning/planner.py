@@ -148,6 +148,7 @@ class Planner:
         release_floors(network)
         old_trunk_ranks = self._rank_trunks()
         network.trunks["is_usable"] = ~self._select_trunks(lost_trunks)
+        self.slow_links.dead_links.record_verdicts(lost_nodes)
         self.drains.update_levels(directives, impaired_nodes | impaired_trunks, lost_nodes | lost_trunks)
         self._update_roles(old_trunk_ranks, is_optimizing=False)
         if self.drains.evacuated != self._evacuated:  # A join can take a backup route too.

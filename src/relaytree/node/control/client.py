@@ -248,7 +248,8 @@ class ControlClient:
         sites = frontend_sites if is_cut_off else set()
         search = self._tasks.create_task(tunnels.find_silent_sites(sites, self._pool.ping_timeout_s))
         tunnel = await tunnels.open_tunnel(timeout_s, is_cut_off)
-        self._tasks.create_task(report_cut_sites())
+        if not tunnels.is_local_neighbor(tunnel[1]):  # Otherwise only this node's own uplink may have failed.
+            self._tasks.create_task(report_cut_sites())
         return tunnel
 
     def _send_heartbeats(self) -> None:

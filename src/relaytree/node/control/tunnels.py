@@ -37,6 +37,9 @@ class Tunnels:
         self._frontend_identities = {Identity("frontend", frontend.name) for frontend in frontends}
         self._served_count = 0
 
+    def is_local_neighbor(self, neighbor: Neighbor) -> bool:
+        return neighbor.site == self._site
+
     async def open_tunnel(
         self, timeout_s: float, is_cut_off: bool = True
     ) -> tuple[MessageConnection[MessageToNode], Neighbor]:
@@ -44,7 +47,7 @@ class Tunnels:
 
         A node that is not cut off asks one neighbor only. Probably no planner leads, and all nodes are asking.
         """
-        remote_neighbors = [neighbor for neighbor in self.neighbors if neighbor.site != self._site]
+        remote_neighbors = [neighbor for neighbor in self.neighbors if not self.is_local_neighbor(neighbor)]
         connection, neighbor = await self._wait_for_first_offer(self.neighbors if is_cut_off else remote_neighbors[:1])
         with contextlib.ExitStack() as stack:
             stack.callback(connection.close)

@@ -10,6 +10,7 @@ from numpy.typing import NDArray
 
 from relaytree.model.control_messages import REPORT_INTERVAL_S
 from relaytree.model.reports import NodeReport
+from relaytree.planning.failures.dead_links import DeadLinks
 from relaytree.planning.tables.network import Network
 from relaytree.planning.tables.saved_state import SavedRetention, SavedState
 from relaytree.planning.tables.state import NO_LINK, UNUSABLE
@@ -61,7 +62,7 @@ class SlowLinks:
     """Writes `extra_delay_ms` of the links and `delay_ms` of the trunks."""
 
     def __init__(self, network: Network, saved_state: SavedState) -> None:
-        self._network = network
+        self._network, self.dead_links = network, DeadLinks(network)
         self._trunk_delays_ms = network.trunks["delay_ms"].copy()
         self._reports: dict[int, dict[int, float]] = {}  # By target, then by source: the excess in ms.
         # A link that lags has the excess 0: its queue would grow to any delay that the plan allowed for.
@@ -86,7 +87,7 @@ class SlowLinks:
 
     @property
     def has_new_reports(self) -> bool:
-        return bool(self._new_keys)
+        return bool(self._new_keys) or self.dead_links.has_new_reports
 
     def start_timers(self, now_s: float) -> None:
         """Start the confirmation time of each link that was first reported since the last call."""
@@ -94,11 +95,12 @@ class SlowLinks:
             self._check_spread(now_s)
         self._first_times_s |= dict.fromkeys(self._new_keys, now_s)
         self._new_keys.clear()
+        self.dead_links.start_timers(now_s)
 
     def get_deadline_s(self) -> float | None:
         times_s = list(map(self._get_confirmation_time_s, self._first_times_s))
         times_s += [self._retentions[resource].expiry_s for resource in self._written_delays_ms]
-        return min(times_s, default=None)
+        return min(times_s + self.dead_links.list_deadlines_s(), default=None)
 
     def list_saved_rows(self) -> list[tuple[str, int, int, float]]:
         return [(*resource, delay_ms) for resource, delay_ms in self._extra_delays_ms.items()]
@@ -109,6 +111,7 @@ class SlowLinks:
 
     def record_report(self, report: NodeReport) -> None:
         """An overloaded node cannot measure its sources."""
+        self.dead_links.record_report(report)
         state, target, excesses_ms = self._network.state, report.node, {}
         for source, delay_ms in report.slow_sources_ms.items():
             index = state.link_indexes[source, target] if 0 <= source < len(state.nodes) else NO_LINK
@@ -156,6 +159,7 @@ class SlowLinks:
         resources = dict.fromkeys(self._select_short_resources(short_keys) if short_keys else (), 0.0)
         if excesses_ms and not self._are_hosts_overloaded(len(keys)):
             resources |= self._attribute_delays(excesses_ms)
+        resources = dict.fromkeys(self._select_dead_link_targets(now_s), 0.0) | resources
         for resource, excess_ms in resources.items():
             self._extra_delays_ms[resource] = self._extra_delays_ms.get(resource, 0.0) + excess_ms
             self._start_retention(resource, now_s)
@@ -190,10 +194,22 @@ class SlowLinks:
             if is_sender and source not in self._shed_sources[target]:
                 self._postponed_keys.add((source, target))
 
+    def _can_avoid_further_node(self, avoided_count: int) -> bool:
+        """Each drained relay adds load to the others, which would then be drained one after another."""
+        return avoided_count < max(_MAX_SHORT_FRACTION * len(self._network.state.nodes), _MIN_SHORT_COUNT - 1)
+
+    def _select_dead_link_targets(self, now_s: float) -> list[SlowResource]:
+        """They count as slow, so that other edges of their sites receive from the trunk."""
+        avoided_nodes, resources = set(self.slowness.nodes), []
+        for node in self.dead_links.confirm_targets(now_s):
+            if node in avoided_nodes or self._can_avoid_further_node(len(avoided_nodes)):
+                avoided_nodes.add(node)
+                resources.append(SlowResource(ResourceKind.NODE, node, node))
+        return resources
+
     def _select_short_resources(self, confirmed_keys: list[tuple[int, int]]) -> list[SlowResource]:
         causes, kinds = self._attribute_shortages(self._lagging_sources), {ResourceKind.TRUNK}
-        # Each drained relay adds load to the others, which would then be drained one after another.
-        if len(self.slowness.nodes) < max(_MAX_SHORT_FRACTION * len(self._network.state.nodes), _MIN_SHORT_COUNT - 1):
+        if self._can_avoid_further_node(len(self.slowness.nodes)):
             kinds.add(ResourceKind.NODE)
         resources = [causes[key] for key in confirmed_keys if key in causes and causes[key].kind in kinds]
         # A trunk loses capacity in both directions, and the cheapest way around one is often the other.
