@@ -96,7 +96,7 @@ def start_random_ring(seed, is_cut):
         (3575, (6, 7)),
         (3726, (8, 1)),
         (3852, (7, 8)),
-        pytest.param(3101, (8, 7), marks=pytest.mark.xfail(reason="R12")),
+        (3101, (8, 7)),
     ],
 )
 def test_cut_of_an_irregular_ring_ends_no_stream(seed, trunk):
