@@ -64,23 +64,42 @@ def test_handover_returns_to_its_origin_if_a_probe_fails_meanwhile():
     assert all(each.is_offered for each in driver.plan.origin_assignments.values())
 
 
-@pytest.mark.parametrize("is_completed", [True, False])
-def test_long_links_of_a_successor_are_reserved_from_the_offer_on(is_completed):
-    def list_targets():
-        links = driver.plan.links
-        return set(links["target"][(links["source"] == BACKUP) & (links["limit_kbps"] > 0)].tolist())
-
+def create_distant_backup_driver():
     topology = create_network()
     trunks = tuple(replace(each, delay_ms=200.0) if each.sites in IDLE_TRUNKS else each for each in topology.trunks)
-    driver = OriginDriver(replace(topology, trunks=trunks))
+    return OriginDriver(replace(topology, trunks=trunks))
+
+
+def list_backup_targets(driver):
+    links = driver.plan.links
+    return set(links["target"][(links["source"] == BACKUP) & (links["limit_kbps"] > 0)].tolist())
+
+
+@pytest.mark.parametrize("is_completed", [True, False])
+def test_long_links_of_a_successor_are_reserved_from_the_offer_on(is_completed):
+    driver = create_distant_backup_driver()
     driver.engine.set_successor_status(UNVERIFIED)
-    assert not list_targets()
+    assert not list_backup_targets(driver)
     driver.drain_origin()
     driver.run_handovers()
-    assert (early_targets := list_targets())
+    assert (early_targets := list_backup_targets(driver))
     if is_completed:
         driver.engine.set_successor_status(VERIFIED)
     else:
         driver.engine.set_directives(Directives())
     driver.run_handovers()
-    assert list_targets() >= early_targets if is_completed else not list_targets()
+    assert list_backup_targets(driver) >= early_targets if is_completed else not list_backup_targets(driver)
+
+
+@pytest.mark.parametrize("is_lost", [True, False])
+def test_long_links_of_a_successor_are_reserved_while_the_active_origin_misses_pings(is_lost):
+    driver = create_distant_backup_driver()
+    driver.engine.set_successor_status(SuccessorStatus(frozenset([ORIGIN])))
+    driver.settle(0)
+    assert (early_targets := list_backup_targets(driver)) and driver.get_origins() == [ORIGIN] * 4
+    if is_lost:
+        driver.engine.set_lost(frozenset([ORIGIN]), frozenset())
+    else:
+        driver.engine.set_successor_status(SuccessorStatus())
+    driver.settle(0)
+    assert list_backup_targets(driver) >= early_targets if is_lost else not list_backup_targets(driver)

@@ -40,6 +40,8 @@ _MAX_TRIAL_BRANCH_COUNT = 50_000
 _RETURN_DELAY_S = 2 * MIN_RETENTION_S
 # A new link takes five times its delay until its first grant. From this delay on, that does not fit a handover's pause.
 _MIN_EARLY_LINK_DELAY_MS = 40.0
+# The same for a failover. The epoch of its early links precedes the verdict, so its step must be short.
+_MIN_FAILOVER_LINK_DELAY_MS, _MAX_FAILOVER_LINK_BRANCH_COUNT = 100.0, 5_000
 _EARLY_LINK_KBPS = 200  # It has to cover only heartbeats, but a smaller reservation takes longer to release.
 
 
@@ -80,6 +82,18 @@ def _is_cut_off(planner: Planner, channel: int, origin: int) -> bool:
     return bool(len(delays_ms) and delays_ms.min() > planner.network.state.channels["delay_bound_ms"][channel])
 
 
+def _try_failover(planner: Planner, successors: Mapping[int, int]) -> set[tuple[int, int]]:
+    """Return the long links that the channels would use from `successors`."""
+    links: set[tuple[int, int]] = set()
+
+    def record_links(channel: int, _was_served: NDArray[np.bool_], _is_served: NDArray[np.bool_]) -> bool:
+        links.update(find_long_links(planner.network, channel, _MIN_FAILOVER_LINK_DELAY_MS))
+        return True
+
+    try_moves(planner, successors, record_links, is_kept=False)
+    return links
+
+
 class OriginFailover:
     def __init__(self, assignments: dict[int, OriginAssignment]) -> None:
         self.assignments = assignments  # Replaced, never modified, because plans share it.
@@ -97,6 +111,7 @@ class OriginFailover:
         # By channel with an offered or running handover: the idle trunks that the successor's routes use.
         self._handover_trunks: dict[int, set[tuple[int, int]]] = {}
         self._handover_links: dict[int, set[tuple[int, int]]] = {}  # The same for the long links, by node indexes.
+        self._failover_links: dict[int, set[tuple[int, int]]] = {}  # The same by active origin that misses its pings.
         self._accepted_channels: dict[int, set[int]] = {}  # By origin.
 
     def record_successor_status(self, status: SuccessorStatus) -> bool:
@@ -114,7 +129,7 @@ class OriginFailover:
     def add_early_links(self, network: Network) -> NDArray[np.float64]:
         """Add the long links of the successors' routes. Return, by link, the rate that connects them before a pause."""
         self._handover_links = {index: each for index, each in self._handover_links.items() if self._is_moving(index)}
-        pairs = sorted(set[tuple[int, int]]().union(*self._handover_links.values()))
+        pairs = sorted(set[tuple[int, int]]().union(*self._handover_links.values(), *self._failover_links.values()))
         sources, targets = np.array(pairs, np.uint16).reshape(-1, 2).T
         if (is_new := network.state.link_indexes[sources, targets] == NO_LINK).any():
             network.add_links(sources[is_new], targets[is_new])
@@ -205,8 +220,11 @@ class OriginFailover:
 
     def is_update_due(self, inputs: OriginInputs) -> bool:
         """Return whether the origins' reports can change an assignment."""
-        return self._has_untried_offers() or bool(
-            self._find_changes(inputs) or self._find_cut_off_channels(inputs).keys() - self._tried_channels
+        has_new_suspects = self._find_likely_failovers(inputs).keys() != self._failover_links.keys()
+        return (
+            has_new_suspects
+            or self._has_untried_offers()
+            or bool(self._find_changes(inputs) or self._find_cut_off_channels(inputs).keys() - self._tried_channels)
         )
 
     def replace_failed_origins(self, inputs: OriginInputs) -> None:
@@ -229,7 +247,27 @@ class OriginFailover:
         if self._has_other_changes or self._is_retry_due or self._limited_channels != old_limited_channels:
             has_moved |= self._advance_handovers(inputs)
         self._is_retry_due = self._has_other_changes = False
+        self._failover_links = {
+            origin: self._failover_links[origin]
+            if origin in self._failover_links
+            else _try_failover(inputs.planner, successors)
+            for origin, successors in self._find_likely_failovers(inputs).items()
+        }
         return has_moved
+
+    def _find_likely_failovers(self, inputs: OriginInputs) -> dict[int, dict[int, int]]:
+        """Return by unresponsive origin the successors of its served channels, if the network has long trunks."""
+        state, origins = inputs.planner.network.state, self._successor_status.unresponsive_origins - inputs.lost_nodes
+        if not origins or state.channels["branch_count"].sum() > _MAX_FAILOVER_LINK_BRANCH_COUNT:
+            return {}
+        if not (state.hops["is_usable"] & (state.hops["delay_ms"] >= _MIN_FAILOVER_LINK_DELAY_MS)).any():
+            return {}
+        failovers = {}
+        for origin in origins:
+            indexes = np.flatnonzero((state.channels["origin"] == origin) & (state.channels["branch_count"] > 0))
+            if successors := self._find_successors(inputs, indexes.tolist()):
+                failovers[origin] = successors
+        return failovers
 
     def _get_assignment(self, inputs: OriginInputs, index: int) -> OriginAssignment:
         return self.assignments.get(index) or OriginAssignment(inputs.planner.network.topology.channels[index].origin)
