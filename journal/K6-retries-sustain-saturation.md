@@ -1,4 +1,4 @@
-# K6: CPU saturation sustains itself (open)
+# K6: CPU saturation sustains itself (partly fixed)
 
 **Found by** the project's own runs on many machines.
 
@@ -28,7 +28,29 @@ viewers retry after 0.1 s. The origin's trunk is cut for 4 s.
 | a timeout three times as long for the return probe, alone | 38 to 75% for 8 s, then none |
 | all three | at most 18% |
 
-The longer timeout would also delay the return of every trunk, unless short probes ran beside it. Not tried: refusing a channel that the plan refuses
-before it is watched, so that a retry causes neither a report nor an epoch.
+**Partial fix.**
 
-**Test.** `tests/controller/test_saturated_nodes.py` shows the first loop only.
+- A return probe with three times the timeout runs beside the short one. Alone, it restored service after 13 s in one run.
+- A node that has waited for a CPU for most of 1 s asks no parent for a pair that the plan refuses as `unreachable`. Epochs do not restart the retries of
+  blocked channels, and a held or shed channel is updated every 0.4 s instead of every 0.05 s. Repairs of running streams are exempt.
+
+The table has the time from the heal until 95% of the frames were live, with the core's use before the cut. "None" is within 10 s. The runs alternated, and steal was at most 4% with 46 channels.
+
+| channels | before | after |
+| ---: | --- | --- |
+| 40 | 5 s (87%), 1 s (84%) | 2 s (79%), 2 s (78%) |
+| 46 | none (91%), 7 s (93%), none (97%), none (100%) | none (94%), none (97%), 2 s (90%); its prototype 3 s (95%), 1 s (74%) |
+
+**Cost.** On a saturated host, service waits for the epoch of the heal, which took about 1 s more than the best run without the fix. A wrong verdict also blocks joins there until it is withdrawn.
+
+**Further failed attempts,** beside that fix or most of it.
+
+| change | result |
+| --- | --- |
+| a saturated node never shortens its tick | Beside 12 busy loops, the live frames fell to 8% and 0%, against 50 to 93% without it. |
+| it shortens its tick only for a frame that waits for tokens | One of two runs recovered. |
+| that, and at most five joins per node in 0.4 s | One of two runs recovered. |
+
+**Remains.** All joins start at the epoch of the heal. They can saturate the host again, so that channels are shed, and probes fail across working trunks.
+
+**Tests.** `tests/controller/test_saturated_nodes.py`, `tests/planning/test_saturated_hosts.py`.

@@ -4,7 +4,7 @@ import pytest
 
 from relaytree.controller.timing import DATA_PROBE_TIMEOUT_S
 from relaytree.model.control_messages import Probe, ProbeOutcome
-from tests.controller.test_failure_detector import Cluster
+from tests.controller.test_failure_detector import ORIGIN, TOPOLOGY, Cluster
 
 
 class SaturatedCluster(Cluster):
@@ -28,3 +28,13 @@ def test_healed_trunk_returns_although_its_nodes_answer_slowly(timeout_share):
     cluster.probe_duration_s = timeout_share * DATA_PROBE_TIMEOUT_S
     cluster.run_for(10)
     assert not cluster.detector.lost_trunks
+
+
+@pytest.mark.xfail(reason="K6", strict=True, raises=AssertionError)
+def test_working_trunk_is_not_lost_although_its_nodes_answer_slowly():
+    cluster = SaturatedCluster()
+    cluster.run_for(1)
+    cluster.probe_duration_s = 2 * DATA_PROBE_TIMEOUT_S
+    cluster.detector.set_suspicions(TOPOLOGY.group_nodes_by_site()[1][0], [ORIGIN])
+    cluster.run_for(3)
+    cluster.assert_verdicts()

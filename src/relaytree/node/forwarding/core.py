@@ -30,6 +30,7 @@ from relaytree.node.forwarding import revocation
 from relaytree.node.forwarding.downstream import DownstreamManager
 from relaytree.node.forwarding.handover_times import HandoverTimes
 from relaytree.node.forwarding.origin import Origin
+from relaytree.node.forwarding.retry_suppression import postpone_update, should_skip_epoch_retry
 from relaytree.node.forwarding.state import Channel, Environment, NodeState
 from relaytree.node.forwarding.upstream import UpstreamManager
 from relaytree.node.interface import Buffer, ChannelListener, FrameSource, NodeStatus
@@ -384,6 +385,8 @@ class ForwardingCore:
             for upstream in channel.get_upstreams():
                 self._upstreams.fail_upstream(upstream, self.plan.refusals[channel.index])
         parents = self.plan.get_parents(channel.index)
+        if parents == channel.parents and should_skip_epoch_retry(self.state, channel):
+            return
         if parents != channel.parents or channel.is_detoured or not channel.is_healthy:
             self._upstreams.set_parents(channel, parents)
         elif is_late or channel.index in self.plan.refusals or channel.revocation_time_s < math.inf:
@@ -458,7 +461,7 @@ class ForwardingCore:
             self._downstreams.notify_children(channel, path_state, is_forced=self._catch_up_watermark(channel))
             if now_s >= channel.slowdown_deadline_s:
                 self._apply_slowdown_deadline(channel)
-            deadline_s = self._upstreams.get_deadline_s(channel, now_s)
+            deadline_s = postpone_update(node, channel, self._upstreams.get_deadline_s(channel, now_s))
             deadline_s = min(deadline_s, channel.revocation_time_s, channel.slowdown_deadline_s)
             if deadline_s < math.inf:
                 node.channel_deadlines_s[channel] = deadline_s

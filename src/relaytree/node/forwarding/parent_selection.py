@@ -8,6 +8,7 @@ from relaytree.model.admission import add_load, can_admit_load
 from relaytree.model.node_plan import NO_NODE, Link
 from relaytree.model.rate_requests import Purpose
 from relaytree.model.sizing import compute_channel_load
+from relaytree.node.forwarding.retry_suppression import is_awaiting_route
 from relaytree.node.forwarding.revocation import check_planned_capacity
 from relaytree.node.forwarding.state import Channel, IncomingLink, NodeState, Phase
 from relaytree.node.links.wire import PathState, RequestKind
@@ -62,7 +63,7 @@ def select_parent(
     node: NodeState, channel: Channel, demand: Demand, excluded_parents: Container[int] = ()
 ) -> IncomingLink | None:
     """Return the link of the next parent to ask, for a channel with no healthy upstream."""
-    if check_planned_capacity(node, channel) is not None:
+    if check_planned_capacity(node, channel) is not None or is_awaiting_route(node, channel):
         return None
     primary, backup = channel.parents
     if not demand.requires_backup:

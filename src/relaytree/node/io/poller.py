@@ -105,10 +105,11 @@ class Poller:
         self._poll_connections()
 
     def _poll_connections(self) -> None:
-        now_s = self._core.observe_time()
+        now_s, overload = self._core.observe_time(), self._core.state.overload
         if now_s >= self._ticks.adjustment_time_s:
             self._ticks.adjust_tick(now_s, *read_scheduler_times_ns())
-            self._core.state.overload.record_cpu_time(time.thread_time() - self.deferrable_cpu_time_s, now_s)
+            overload.record_host_load(self._ticks.was_host_saturated, now_s)
+            overload.record_cpu_time(time.thread_time() - self.deferrable_cpu_time_s, now_s)
             self._arena.release_idle_blocks(now_s)
         has_events = self._handle_events(now_s)
         if time.monotonic() > now_s + SUSPICION_TIMEOUT_S:  # The process was paused, and children may have left.

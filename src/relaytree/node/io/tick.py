@@ -17,6 +17,8 @@ ADJUSTMENT_INTERVAL_S = 0.5
 # Thresholds of the time in the run queue, divided by the time on a CPU.
 HIGH_WAIT_RATIO = 0.5
 LOW_WAIT_RATIO = 0.15
+# A host is saturated if the process sleeps for under this share of the time, and waits for longer than it runs.
+MAX_SATURATED_IDLE_SHARE = 0.3
 GROWTH_FACTOR = 1.5
 DECAY_FACTOR = 0.9
 
@@ -36,6 +38,7 @@ class TickController:
         self.tick_s = MIN_TICK_S
         self.adjustment_time_s = self._previous_cpu_duration_s = 0.0
         self._run_time_ns = self._wait_time_ns = 0
+        self.was_host_saturated = False  # Between the latest two adjustments.
 
     def compute_tick_s(self, work_duration_s: float) -> float:
         return max(self.tick_s, min(EXTENDED_TICK_S, TICK_AND_WORK_DURATION_S - work_duration_s))
@@ -50,6 +53,9 @@ class TickController:
     def adjust_tick(self, now_s: float, run_time_ns: int, wait_time_ns: int) -> None:
         run_duration_ns = max(0, run_time_ns - self._run_time_ns)
         wait_duration_ns = wait_time_ns - self._wait_time_ns
+        interval_ns = 1e9 * (now_s - self.adjustment_time_s + ADJUSTMENT_INTERVAL_S)
+        is_busy = run_duration_ns + wait_duration_ns > (1 - MAX_SATURATED_IDLE_SHARE) * interval_ns
+        self.was_host_saturated = is_busy and wait_duration_ns > run_duration_ns
         if wait_duration_ns > HIGH_WAIT_RATIO * run_duration_ns:
             self.tick_s = min(MAX_TICK_S, self.tick_s * GROWTH_FACTOR)
         elif wait_duration_ns < LOW_WAIT_RATIO * run_duration_ns:

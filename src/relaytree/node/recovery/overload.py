@@ -18,6 +18,7 @@ from relaytree.node.timing import (
 MAX_CPU_UTILIZATION = 0.9
 _MIN_DETECTABLE_SHARE = 0.04
 _STARVED_SHARE = 0.55
+_HOST_SATURATION_RETENTION_S = 2 * RECOVERY_BOUND_S
 
 
 class OverloadState:
@@ -32,6 +33,7 @@ class OverloadState:
         self._stalls: deque[tuple[float, float]] = deque(maxlen=4)  # The end and the duration.
         self._busy_end_s = self._cpu_sample_time_s = -math.inf
         self._cpu_time_s = 0.0
+        self._was_host_saturated, self._host_saturation_end_s = False, -math.inf
         self._shortage_times_s: dict[Hashable, float] = {}  # Of the last two paths with a shortage, the latest last.
         self._ingress_shortage_time_s = self._starvation_time_s = -math.inf
         self._required_kbps = 0.0  # The highest load during the recent shortages of `ingress`.
@@ -46,6 +48,12 @@ class OverloadState:
         utilization = (cpu_time_s - self._cpu_time_s) / (now_s - self._cpu_sample_time_s)
         self._cpu_time_s, self._cpu_sample_time_s = cpu_time_s, now_s
         self._busy_end_s = now_s + PARENT_TIMEOUT_S if utilization > MAX_CPU_UTILIZATION else -math.inf
+
+    def record_host_load(self, is_saturated: bool, now_s: float) -> None:
+        """A saturation begins with two consecutive samples, because the repairs after a failure can fill one."""
+        if is_saturated and (self._was_host_saturated or self.is_host_saturated(now_s)):
+            self._host_saturation_end_s = now_s + _HOST_SATURATION_RETENTION_S
+        self._was_host_saturated = is_saturated
 
     def record_shortage(self, path: Hashable, now_s: float) -> None:
         others = [item for item in self._shortage_times_s.items() if item[0] != path]
@@ -84,6 +92,9 @@ class OverloadState:
 
     def is_cpu_limited(self, now_s: float) -> bool:
         return now_s < self._busy_end_s
+
+    def is_host_saturated(self, now_s: float) -> bool:
+        return now_s < self._host_saturation_end_s
 
     def is_ingress_limited(self, now_s: float) -> bool:
         return now_s < self.ingress_limit_time_s + RECOVERY_BOUND_S
