@@ -9,7 +9,7 @@
 **Fix.** A stream starts between two arrivals only while the newest data is within the delay bound, or 0.4 s. Otherwise it waits for the next frame or keepalive.
 
 **Second fix.** With 40 other seeds of that test, one still had such a stream, whose newest frame arrived late. That prevented a start only on a path that was known to be slow.
-It now also does if the frame's delay has grown by 80 ms, which no offset of the clocks explains. A unit test shows this case; over 90 further simulations did not, even without the fix.
+It now also does if the frame's delay has grown by 80 ms, and [no offset of the clocks](CG1-clock-offset-refuses-joins.md) explains its lateness. A unit test shows this case; over 90 further simulations did not, even without the fix.
 
 **Cost.** That wait. A request gets 503 if no frame is on time before its deadline.
 

@@ -9,7 +9,8 @@
 - **Second cause.** Jitter. A link learned it only from samples below the threshold, which began at 0, so lasting jitter was a queue, and the load its capacity.
   Jitter also separates the parts of a message, which looked like saturation.
 - **Second fix.** The transit times of pings, which do not pass the frames' queue, measure the jitter too. On the virtual clock, with 15 to 50 ms of jitter, 16 of 40 joins
-  were refused before, and none after. The emulator has no jitter, so this did not run on real processes.
+  were refused before, and none after.
+  Behind a proxy of 9 Mbit/s with 60 ms of jitter, real processes served one of four feasible channels before, and all four after. A fifth was admitted and ended (one run each).
 - **Its cost.** On a path with jitter, a small excess takes longer to show, so more such joins can be admitted and then shed.
 - **Still open.** With 125 ms of jitter, 6 of 8 joins are refused. The estimate needs four pings, and misses jitter in one direction.
 - **Tests.** `test_join_far_below_the_real_capacity_has_no_trial`, `test_jitter_refuses_no_join_far_below_the_real_capacity`.

@@ -795,6 +795,21 @@ def test_no_stream_starts_on_frames_that_a_growing_queue_has_made_late(is_resume
     assert sink.items == (list(range(late[-1] + 1, live[0] + 1)) if is_resume else live)
 
 
+@pytest.mark.parametrize("clock_offset_s", [0.0, 0.5, 1.0, 3600.0])
+@pytest.mark.parametrize(("added_delay_s", "is_admitted"), [(0.12, True), (0.45, False)])
+def test_admission_after_a_growth_of_the_delay_ignores_the_clock_offset(
+    clock_offset_s: float, added_delay_s: float, is_admitted: bool
+) -> None:
+    edge = Edge()
+    edge.clock.wall_offset_s += clock_offset_s
+    edge.add_viewer()
+    edge.create_frames(25)
+    deliver_with_growing_delay(edge, 6, added_delay_s)
+    sink = edge.add_viewer()
+    live = edge.create_frames(3)
+    assert sink.items == (live if is_admitted else [])
+
+
 def test_resume_does_not_start_on_a_newest_frame_that_is_late() -> None:
     edge = Edge()
     edge.add_viewer()

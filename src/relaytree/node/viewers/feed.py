@@ -293,10 +293,16 @@ class ChannelFeed:
     def _completes_replay(self, sequence: int) -> bool:
         return self._data_plane.find_contiguous_start(self._channel, self._admission.last_sequence) <= sequence
 
+    def _is_newest_frame_late(self, now_s: float) -> bool:
+        """Unless the path is known to be slow, its delay must have grown, and no clock offset may explain it."""
+        if (lateness_s := now_s - self._frame_deadline_s) <= 0:
+            return False
+        if self._liveness.is_over_bound and lateness_s > self._liveness.estimate_max_clock_offset_s():
+            return True
+        return bool(self._data_plane.get_loss_cause(self._channel))
+
     def _admit_viewers(self, viewers: Collection[Viewer], now_s: float, live_sequence: int | None = None) -> None:
-        # The wall clocks may be offset, so they count only if the delay has grown, or the path is known to be slow.
-        is_late = bool(viewers) and now_s > self._frame_deadline_s
-        if is_late and (self._liveness.is_over_bound or self._data_plane.get_loss_cause(self._channel)):
+        if viewers and self._is_newest_frame_late(now_s):
             return
         frames, end_sequence = self._data_plane.get_buffered_frames(self._channel), self._admission.last_sequence + 1
         for viewer, first_sequence, first_frame in self._admission.select_starts(viewers, now_s, live_sequence):

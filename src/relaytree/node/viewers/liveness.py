@@ -160,6 +160,11 @@ class LivenessEstimator:
     def is_fresh(self, now_s: float) -> bool:
         return now_s - self.live_time_s < PARENT_TIMEOUT_S
 
+    def estimate_max_clock_offset_s(self) -> float:
+        """Return how far this node's wall clock may be ahead of the origin's, or 0 if the path explains the delays."""
+        offset_s = self._baseline.estimate_clock_offset_s(self._live_planned_delay_s)
+        return offset_s + self._live_planned_delay_s if offset_s > 0 else 0.0  # The path may be faster than planned.
+
     def get_round_trip_s(self) -> float:
         return 2 * self._path_delay_s
 
