@@ -51,8 +51,19 @@ async def test_requests_that_no_rate_limit_counts_are_paced() -> None:
     assert CONNECTION_COUNT * request_count / duration_s < 2600
 
 
+async def test_requests_of_over_a_thousand_connections_are_paced() -> None:
+    connection_count, request_count = 1500, 4
+    server = HttpServer(Authorizer({}), lambda: None)
+    port, start_time_s = await server.start("127.0.0.1:0"), time.monotonic()
+    try:
+        await asyncio.gather(*(send_requests(port, "/metrics", request_count, 200) for _ in range(connection_count)))
+        assert connection_count * request_count / (time.monotonic() - start_time_s) < 2600
+    finally:
+        await server.close()
+
+
 async def test_request_beyond_the_queue_limit_is_answered_and_frees_its_connection(monkeypatch) -> None:
-    monkeypatch.setattr(http, "_MAX_WAITING_REQUEST_COUNT", 1, raising=False)
+    monkeypatch.setattr(http, "_PACING_TIMEOUT_S", 1.0)
     monkeypatch.setattr(http, "_REQUEST_DURATION_S", 100.0)
     server = HttpServer(Authorizer({}), lambda: None)
     port = await server.start("127.0.0.1:0")

@@ -45,7 +45,7 @@ _SHUTDOWN_TIMEOUT_S = 0.25
 _LINGERING_TIME_S = 1.0
 # Requests without a valid token get this share of the time, which is above their rate limit at this estimated cost.
 _MAX_ANONYMOUS_SHARE, _REQUEST_DURATION_S = 0.5, 0.0002
-_MAX_WAITING_REQUEST_COUNT = 1000  # Each holds a connection. A further one is answered at once, and closed.
+_PACING_TIMEOUT_S = 4.0  # After this wait a request is answered, and its connection is closed to free it.
 _MAX_METRICS_SHARE = 0.1  # For rendering. Beyond it, a request gets the previous text.
 # Any page may read a viewer's response: the credential is a token that the page supplies, never a cookie.
 CORS_HEADERS = {"Access-Control-Allow-Origin": "*", "Access-Control-Expose-Headers": "*"}
@@ -332,10 +332,12 @@ class HttpServer:
         response = await self._convert_errors(request, handler)
         if PERMISSION_KEY in request:
             return response
-        if self._anonymous_pacer.waiting_count >= _MAX_WAITING_REQUEST_COUNT:
+        try:
+            async with asyncio.timeout(_PACING_TIMEOUT_S):
+                await self._anonymous_pacer.wait_for_budget()
+        except TimeoutError:
             response.force_close()
         else:
-            await self._anonymous_pacer.wait_for_budget()
             self._anonymous_pacer.record_work(_REQUEST_DURATION_S)
         return response
 

@@ -14,20 +14,15 @@ class RequestPacer:
     def __init__(self, max_share: float) -> None:
         self._bucket, self._lock = TokenBucket(time.monotonic(), _MAX_BURST_DURATION_S), asyncio.Lock()
         self._bucket.rate = max_share
-        self.waiting_count = 0
 
     def has_budget(self) -> bool:
         return self._bucket.refill_tokens(time.monotonic()) >= 0
 
     async def wait_for_budget(self) -> None:
         """Call `record_work` before the next `await`. A request that is cancelled here costs nothing."""
-        self.waiting_count += 1
-        try:
-            async with self._lock:
-                if not self.has_budget():
-                    await asyncio.sleep(self._bucket.compute_wait_s(0))
-        finally:
-            self.waiting_count -= 1
+        async with self._lock:
+            if not self.has_budget():
+                await asyncio.sleep(self._bucket.compute_wait_s(0))
 
     def record_work(self, duration_s: float) -> None:
         self._bucket.consume_tokens(time.monotonic(), duration_s)
