@@ -5,6 +5,7 @@ from unittest.mock import AsyncMock, MagicMock
 
 from relaytree.model.control_messages import Probe
 from relaytree.node.control.client import ControlClient
+from relaytree.runtime.config import Endpoint
 
 
 async def test_probe_shares_no_attempt_that_has_another_timeout():
@@ -15,3 +16,22 @@ async def test_probe_shares_no_attempt_that_has_another_timeout():
         for probe_id, timeout_s in enumerate((1.05, 0.35, 0.35)):
             client.handle_message(MagicMock(), Probe(probe_id, 0, 1, timeout_s))
     assert [call.args for call in node.probe_peer.call_args_list] == [(1, 1.05), (1, 0.35)]
+
+
+async def test_probe_that_arrives_during_cancellation_raises_no_error():
+    async def receive_probe() -> Probe:
+        await asyncio.sleep(0)
+        return Probe(1, 0, 1, 0.35)
+
+    node = MagicMock(probe_peer=AsyncMock(return_value=True))
+    node.plan.name, node.plan.directory.nodes = "edge", [None, None]
+    frontend = Endpoint(name="frontend", address="127.0.0.1:1", http_address="127.0.0.1:2", site="site")
+    client = ControlClient(node, "site", [frontend], AsyncMock(return_value=MagicMock(receive=receive_probe)))
+    client.handle_connection = MagicMock()
+    task = asyncio.create_task(client.run())
+    async with asyncio.timeout(10):
+        while not node.probe_peer.called:
+            await asyncio.sleep(0.01)
+        task.cancel()
+        await asyncio.wait([task])
+    assert task.cancelled(), repr(task.exception())

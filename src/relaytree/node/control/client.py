@@ -141,9 +141,9 @@ class ControlClient:
     async def run(self) -> None:
         self._node.set_report_callback(self._schedule_urgent_report)
         async with self._tasks:
-            self._tasks.create_task(self._pool.run())
             self._tasks.create_task(self._send_periodic_reports())
             self._tasks.create_task(self._verify_connections())
+            await self._pool.run()  # Its sessions add to `_tasks`, so a cancellation must end them before that group.
 
     async def find_route(self, excluded_site: str) -> Route:
         """Return the next hop toward a frontend outside `excluded_site` that reaches the leader now."""
