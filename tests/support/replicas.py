@@ -59,6 +59,9 @@ class RecordingApplication:
     def is_ready_to_lead(self) -> bool:
         return True
 
+    def has_frontend_contact(self) -> bool:
+        return True
+
     async def handle_leadership(self, is_leader: bool) -> None:
         self.leadership_changes.append(is_leader)
 

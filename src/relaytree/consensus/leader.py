@@ -21,6 +21,7 @@ class Progress:
     is_recovering: bool = False
     can_lead: bool = False
     is_disk_stalled: bool = False
+    has_frontend_contact: bool = False
     retransmission_time_s: float = -math.inf
     retransmission_timeout_s: float = FIRST_RETRANSMISSION_TIMEOUT_S
 
@@ -33,6 +34,7 @@ class Leader:
         self.term = term
         self.progress = [Progress(term.start_epoch, now_s) for _ in range(replica_count)]
         self.heartbeat_number = 0
+        self.isolation_start_time_s = math.inf  # Since then a successor has frontend contact, and the leader has none.
         self._majority_count = replica_count // 2 + 1
 
     def get_majority_epoch(self) -> int:
@@ -46,10 +48,10 @@ class Leader:
     def get_majority_contact_time_s(self) -> float:
         return sorted(progress.contact_time_s for progress in self.progress)[-self._majority_count]
 
-    def count_successors(self, earliest_contact_time_s: float) -> int:
-        """Return the number of followers that can lead."""
+    def list_successors(self, earliest_contact_time_s: float) -> list[Progress]:
+        """Return the followers that can lead."""
         followers = (each for each in self.progress if each.contact_time_s >= earliest_contact_time_s)
-        return sum(each.can_lead and not each.is_recovering for each in followers)
+        return [each for each in followers if each.can_lead and not each.is_recovering]
 
     def handle_acknowledgement(self, replica: int, epoch: int) -> None:
         progress = self.progress[replica]

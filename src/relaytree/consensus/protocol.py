@@ -100,6 +100,7 @@ class HeartbeatReply(_Message, frozen=True):
     vote: Vote
     can_lead: bool = False  # The application is ready, and the process runs without stalls.
     is_disk_stalled: bool = False
+    has_frontend_contact: bool = False
 
 
 class Resignation(_Message, frozen=True):

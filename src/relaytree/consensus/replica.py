@@ -79,6 +79,7 @@ class Replica:
         self.incarnation = generator.getrandbits(63)
         self.is_recovering = True  # Rule 1.
         self.is_ready_to_lead = True  # Set by the caller.
+        self.has_frontend_contact = True  # Likewise.
         self.stall_share = 0.0  # Likewise: the share of the recent time in which the process could not run.
         self.is_disk_stalled = False
         self._sync_time_s = self._disk_progress_time_s = now_s  # The second also advances while no write is pending.
@@ -164,10 +165,11 @@ class Replica:
         elif self._election is not None or self._is_election_due():
             self.start_election(now_s)
 
-    def handle_disconnection(self, peer: int, now_s: float) -> None:
+    def handle_disconnection(self, peer: int, now_s: float, election_delay_s: float = 0.0) -> None:
         """The connection from `peer` was closed. If it led, it has probably crashed, so do not wait for the timeout."""
         if peer == self.leader_index:
-            self._now_s = self._election_time_s = self._leader_expiry_time_s = now_s
+            self._now_s = self._leader_expiry_time_s = now_s
+            self._election_time_s = now_s + election_delay_s
             if self._is_election_due():
                 self.start_election(now_s)
 
@@ -206,7 +208,7 @@ class Replica:
             case HeartbeatReply():
                 self._handle_heartbeat_reply(sender, message)
             case Resignation() if message.ballot == self.state.promised_ballot:
-                self.handle_disconnection(sender, now_s)
+                self.handle_disconnection(sender, now_s, 0.0 if self.has_frontend_contact else UNREADY_ELECTION_DELAY_S)
             case Append():
                 self._handle_append(sender, message)
             case Acknowledgement():
@@ -407,7 +409,14 @@ class Replica:
         if self._follow_ballot(sender, heartbeat.ballot) and self.state.accepted_ballot == heartbeat.ballot:
             self.saved_epoch = max(self.saved_epoch, min(heartbeat.saved_epoch, self.state.log.last.epoch))
         can_lead = self.is_ready_to_lead and self.stall_share < MAX_STALL_SHARE / 4 and not self.is_disk_stalled
-        reply = HeartbeatReply(heartbeat.ballot, heartbeat.number, self._create_vote(), can_lead, self.is_disk_stalled)
+        reply = HeartbeatReply(
+            heartbeat.ballot,
+            heartbeat.number,
+            self._create_vote(),
+            can_lead,
+            self.is_disk_stalled,
+            self.has_frontend_contact,
+        )
         self._send_message(sender, reply)
 
     def _handle_append(self, sender: int, append: Append) -> None:
@@ -464,11 +473,16 @@ class Replica:
 
     def _should_resign(self, leader: Leader) -> bool:
         """A stalled leader needs a majority without it. An unready one still votes, so one successor suffices."""
-        successor_count = leader.count_successors(self._now_s - ELECTION_TIMEOUT_S)
+        successors = leader.list_successors(self._now_s - ELECTION_TIMEOUT_S)
+        # A frontend that starts or returns connects to the replicas at different times, which must cause no election.
+        is_isolated = not self.has_frontend_contact and any(each.has_frontend_contact for each in successors)
+        leader.isolation_start_time_s = min(leader.isolation_start_time_s, self._now_s) if is_isolated else math.inf
+        if self._now_s - leader.isolation_start_time_s > QUORUM_TIMEOUT_S:
+            return True
         if not self.is_ready_to_lead:
-            return successor_count > 0 and self._now_s >= self._start_deadline_s
+            return len(successors) > 0 and self._now_s >= self._start_deadline_s
         is_stalled = self.stall_share > MAX_STALL_SHARE or self.is_disk_stalled
-        return is_stalled and successor_count > self.replica_count // 2
+        return is_stalled and len(successors) > self.replica_count // 2
 
     def _store_own_entries(self, term: Term, entries: list[Entry]) -> None:
         self._accept_entries(self.index, term, self.state.log.last.epoch, entries)
@@ -493,7 +507,7 @@ class Replica:
             return
         progress = self.leader.progress[sender]
         progress.is_recovering, progress.can_lead = vote.is_recovering, reply.can_lead
-        progress.is_disk_stalled = reply.is_disk_stalled
+        progress.is_disk_stalled, progress.has_frontend_contact = reply.is_disk_stalled, reply.has_frontend_contact
         is_excluded = vote.is_recovering and vote.incarnation not in self.leader.term.admitted_incarnations
         if is_excluded or vote.promised_ballot > reply.ballot:
             # Only a new ballot lets this replica acknowledge again.

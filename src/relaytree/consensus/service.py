@@ -55,6 +55,9 @@ class Application(Protocol):
     def is_ready_to_lead(self) -> bool:
         """While this is False, the replica stands for election later than the others."""
 
+    def has_frontend_contact(self) -> bool:
+        """While this is False, a leader yields to a follower for which it is True."""
+
     async def handle_leadership(self, is_leader: bool) -> None:
         """Leadership starts after every earlier epoch is applied. This call must not wait for a proposal."""
 
@@ -298,6 +301,7 @@ class ReplicaService:
             if self._replica is not None:
                 self._replica.stall_share = stall_share
                 self._replica.is_ready_to_lead = self._application.is_ready_to_lead()
+                self._replica.has_frontend_contact = self._application.has_frontend_contact()
                 self._check_witnesses(self._replica)
                 self._replica.handle_tick(time.monotonic())
                 self._flush_output()

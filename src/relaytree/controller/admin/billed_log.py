@@ -19,6 +19,7 @@ from relaytree.controller.admin.ledger import Ledger
 from relaytree.controller.admin.live_demand import get_live_demand
 from relaytree.controller.planner.replica import PlannerReplica
 from relaytree.controller.planner.report_table import DemandRows
+from relaytree.controller.timing import FRONTEND_SILENCE_TIMEOUT_S
 from relaytree.model.directives import EVENT_LEAD_TIME_S
 from relaytree.model.errors import InputError
 from relaytree.model.lost_epochs import EpochLoss, EpochSkip
@@ -120,6 +121,9 @@ class BilledLog:
 
     def is_ready_to_lead(self) -> bool:
         return self._replica.planning.is_worker_ready
+
+    def has_frontend_contact(self) -> bool:
+        return not all(frontend.is_silent(FRONTEND_SILENCE_TIMEOUT_S) for frontend in self._replica.frontends.values())
 
     async def handle_leadership(self, is_leader: bool) -> None:
         self._unsaved_shares = None

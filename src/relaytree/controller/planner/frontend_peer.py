@@ -51,9 +51,12 @@ class FrontendPeer:
         except* OSError as errors:
             raise errors.exceptions[0] from None
 
+    def is_silent(self, timeout_s: float) -> bool:
+        is_overdue = self._clock.get_time_s() - self._last_message_time_s > timeout_s
+        return is_overdue and not self.connection.has_recent_data(timeout_s)
+
     def handle_tick(self, now_s: float, leader_name: str | None) -> None:
-        is_overdue = now_s - self._last_message_time_s > PLANNER_SILENCE_TIMEOUT_S
-        if is_overdue and not self.connection.has_recent_data(PLANNER_SILENCE_TIMEOUT_S):
+        if self.is_silent(PLANNER_SILENCE_TIMEOUT_S):
             self.connection.close()
         elif now_s >= self._next_heartbeat_time_s:
             self._next_heartbeat_time_s = now_s + PLANNER_HEARTBEAT_INTERVAL_S
