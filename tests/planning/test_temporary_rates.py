@@ -112,3 +112,10 @@ def test_catch_up_precedes_failure_spare_that_fits_no_channel() -> None:
     driver.engine.handle_report(NodeReport(ORIGIN, 0, driver.plan.epoch))
     driver.settle(5.0)
     assert get_limits_kbps() == pytest.approx(standing_kbps, abs=2)
+
+
+@pytest.mark.xfail(reason="CL1", strict=True, raises=AssertionError)
+def test_slow_trunk_keeps_the_ordinary_budget() -> None:
+    driver = create_driver()
+    driver.engine.handle_report(NodeReport(1, 0, driver.plan.epoch, slow_sources_ms={ORIGIN: 500.0}))
+    assert max(measure_bills(driver, [(EXCESSIVE_KBPS, 0, 0)] * 8)) < 1.01 + MAX_TOTAL_SHARE
