@@ -12,6 +12,7 @@ import pytest
 from aiohttp.test_utils import RawTestServer
 
 from relaytree.client import Client
+from relaytree.model.records import RecordKind, encode_record
 from relaytree.node.timing import STALL_TIMEOUT_S
 from tests.test_client_resumption import encode_frames, start_stream
 
@@ -57,3 +58,21 @@ async def test_subscription_outlasts_the_silence_of_a_repair():
 
     async with subscribe_to_scripted_edge(handle_request) as subscription:
         assert [record.sequence async for record in subscription] == [1, 2]
+
+
+async def test_slow_consumer_gets_the_records_in_the_send_buffer_of_a_closed_socket():
+    """A probe would cause a reset, which discards them (CH1)."""
+    records = [encode_record(RecordKind.FRAME, bytes(64 << 10))] * 30 + [encode_record(RecordKind.END, b"{}")]
+
+    async def handle_request(request):
+        response = await start_stream(request, b"".join(records))
+        await response.write_eof()
+        request.transport.close()
+        return response
+
+    async with subscribe_to_scripted_edge(handle_request) as subscription:
+        kinds = []
+        while batch := await subscription.read_records():
+            kinds += [record.kind for record in batch]
+            await asyncio.sleep(0.7)
+        assert kinds == [RecordKind.FRAME] * 30 + [RecordKind.END]

@@ -125,7 +125,7 @@ class Subscription:
         self._session, self._response = session, response
         self._parser = RecordParser()
         self._unread_records: deque[Record] = deque()
-        self._read_time_s: float | None = None  # The start of the latest read, until a probe follows it.
+        self._read_time_s: float | None = None  # The start of the pending read, until a probe follows it.
 
     @property
     def received_bytes(self) -> int:
@@ -146,7 +146,11 @@ class Subscription:
         """Wait for an unread record, and return False at the end of the stream."""
         while not self._unread_records:
             self._read_time_s = time.monotonic()
-            if not (chunk := await self._response.content.readany()):
+            try:
+                chunk = await self._response.content.readany()
+            finally:  # The edge may have closed a slow consumer's socket, and would answer a probe with a reset.
+                self._read_time_s = None
+            if not chunk:
                 return False
             self._unread_records.extend(self._parser.parse_chunk(chunk))
         return True
