@@ -34,3 +34,10 @@ def test_event_gains_the_edges_that_are_added_to_its_sites(sites: tuple | None, 
     nodes = (*topology.nodes, Node("new-1", 1, "edge", 100), Node("new-2", 2, "edge", 100))
     directives = Directives(events=(replace(create_event("a", 0, 1), sites=sites),))
     assert events.add_new_edges(directives, topology, replace(topology, nodes=nodes)).events[0].edges == expected
+
+
+def test_added_edge_is_unconfirmed_without_an_estimate() -> None:
+    topology = create_topology([1], [create_trunk(0, 1)])
+    new_topology = replace(topology, nodes=(*topology.nodes, Node("new-1", 1, "edge", 100)))
+    directives = Directives(events=(replace(create_event("a", 0, 1), sites=None),))
+    assert events.add_new_edges(directives, topology, new_topology).events[0].list_confirmed_edges() == [1]

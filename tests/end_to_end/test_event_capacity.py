@@ -57,3 +57,17 @@ async def test_repeated_event_stays_confirmed_beside_an_unconfirmed_one(deployme
     await deployment.operator.run_command("event", "add", "final", *OPTIONS, expected_status=1)
     await deployment.operator.run_command("event", "add", "earlier", *EARLIER_OPTIONS)
     await deployment.operator.run_command("event", "add", "final", *OPTIONS, expected_status=1)
+
+
+async def test_apply_names_the_confirmed_edge_that_no_longer_fits_beside_a_viewer(deployment: Deployment) -> None:
+    async def apply_capacity(capacity_mbps: float) -> list[tuple[str, str, str]]:
+        trunks = [f"studio,far,5,1,{capacity_mbps}", *TRUNKS[1:]]
+        directory = SmallNetwork(NODES, trunks, CHANNELS).write_scenario_files(deployment)
+        preview = (await deployment.operator.fetch_json("apply", directory))["preview"]
+        return [(each["event"], each["edge"], each["reason"]) for each in preview.get("refused_event_edges", [])]
+
+    await apply_capacity(50)
+    async with publish_at_rate(deployment, "news", 1000), deployment.watch_without_gaps("far-1", "news"):
+        await deployment.operator.run_command("event", "add", "final", *OPTIONS)
+        assert await apply_capacity(3) == []
+        assert await apply_capacity(1.8) == [("final", "far-1", "capacity")]

@@ -43,6 +43,10 @@ def print_preview(preview: Mapping[str, Any]) -> None:
             print(f"These are the most watched; --json lists {len(pairs)}.")
     if names := preview.get("blocked_channels"):
         print(f"\nThese channels stay at their origin while the new one cannot serve all viewers: {', '.join(names)}")
+    if edges := preview.get("refused_event_edges"):
+        event_names = ", ".join(dict.fromkeys(edge["event"] for edge in edges))
+        print(f"\nAfter the change, {len(edges)} confirmed edges of these events cannot be served: {event_names}")
+        print_records(edges[:MAX_PRINTED_PAIR_COUNT])
 
 
 def print_saved_epoch(epoch: int | None) -> None:

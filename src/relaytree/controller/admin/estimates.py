@@ -58,6 +58,13 @@ class EndedPair(msgspec.Struct, frozen=True):
     message: str
 
 
+class RefusedEventEdge(msgspec.Struct, frozen=True):
+    event: str
+    edge: str
+    reason: str
+    message: str
+
+
 class Preview(msgspec.Struct, frozen=True):
     """`before` is the cheapest plan found without the change, so it has every saving that re-planning alone gives."""
 
@@ -68,6 +75,7 @@ class Preview(msgspec.Struct, frozen=True):
     ended_pairs: list[EndedPair]  # The most watched of them.
     # The channels that stay at their active origin, because the new one cannot serve all of their viewers.
     blocked_channels: list[str] = []
+    refused_event_edges: list[RefusedEventEdge] = []  # Confirmed now, and without capacity or a path after the change.
 
 
 class _Estimate(NamedTuple):
@@ -105,6 +113,14 @@ async def estimate_event_refusals(
         )
 
 
+async def estimate_refusals_after_change(
+    plan: Plan, demand: DemandRows, change: Change, stages: list[list[AudienceEvent]], settings: PlannerSettings
+) -> Table:
+    """Return all refusals after `change`, when the events of each of `stages` have started in that order."""
+    async with start_worker() as worker:
+        return await worker.call(_run_stages_in_worker, plan, demand, change, stages, settings)
+
+
 class _VirtualCluster:
     """An engine in virtual time, with nodes that acknowledge every epoch at once."""
 
@@ -126,6 +142,11 @@ class _VirtualCluster:
         new_channels = () if change.topology is None else change.topology.channels
         if any(old != (new.origin, new.backup_origin) for old, new in zip(origins, new_channels, strict=False)):
             self.complete_handovers()
+
+    def start_events(self, directives: Directives, events: list[AudienceEvent], demand: DemandRows) -> None:
+        self.engine.set_directives(msgspec.structs.replace(directives, events=tuple(events)))
+        for event in events:  # Only a pair with a viewer is refused, or makes other channels move.
+            self.engine.update_demand(*create_first_viewers(demand, event.channel, list(event.edges)))
 
     def complete_handovers(self) -> None:
         """Let a publisher start at the new origin of each channel, after the change itself has taken effect."""
@@ -189,16 +210,30 @@ def _run_events_in_worker(
     _state: WorkerState, plan: Plan, demand: DemandRows, events: list[AudienceEvent], settings: PlannerSettings
 ) -> Table:
     cluster = _VirtualCluster(plan, demand, settings)
-    # Only a pair with a viewer is refused, or makes other channels move.
     for started_events, full_plan_count in ((events[:-1], 0), (events, 1)):
-        cluster.engine.set_directives(msgspec.structs.replace(plan.directives, events=tuple(started_events)))
-        for event in started_events:
-            cluster.engine.update_demand(*create_first_viewers(demand, event.channel, list(event.edges)))
+        cluster.start_events(plan.directives, started_events, demand)
         cluster.run_until_settled(full_plan_count)
     refusals = cluster.engine.plan.refusals
     return np.extract(
         (refusals["channel"] == events[-1].channel) & np.isin(refusals["edge"], events[-1].edges), refusals
     )
+
+
+def _run_stages_in_worker(
+    _state: WorkerState,
+    plan: Plan,
+    demand: DemandRows,
+    change: Change,
+    stages: list[list[AudienceEvent]],
+    settings: PlannerSettings,
+) -> Table:
+    cluster = _VirtualCluster(plan, demand, settings)
+    cluster.apply_change(change)
+    cluster.run_until_settled(full_plan_count=0)
+    for events in stages:
+        cluster.start_events(change.directives or plan.directives, events, demand)
+        cluster.run_until_settled(full_plan_count=1)
+    return cluster.engine.plan.refusals
 
 
 def create_first_viewers(demand: DemandRows, channel: int, edges: list[int]) -> DemandRows:

@@ -66,11 +66,17 @@ def find_covering_event(directives: Directives, event: AudienceEvent) -> Audienc
 
 def list_other_events(directives: Directives, event: AudienceEvent, now_s: float) -> list[AudienceEvent]:
     """Return the confirmed part of every other pending event as running, because viewers may stay after its end."""
-    others = (other for other in directives.events if other.name != event.name and other.end_time_s > now_s)
+    return list_confirmed_parts(
+        [other for other in directives.events if other.name != event.name and other.end_time_s > now_s]
+    )
+
+
+def list_confirmed_parts(events: list[AudienceEvent]) -> list[AudienceEvent]:
+    """Return `events` as running, with only their confirmed edges."""
     return [
-        replace(create_running_event(other), edges=tuple(edges), unconfirmed_edges=())
-        for other in others
-        if (edges := other.list_confirmed_edges())
+        replace(create_running_event(event), edges=tuple(edges), unconfirmed_edges=())
+        for event in events
+        if (edges := event.list_confirmed_edges())
     ]
 
 
@@ -102,13 +108,17 @@ def list_simultaneous_events(directives: Directives, event: AudienceEvent, now_s
 
 
 def add_new_edges(directives: Directives, old_topology: Topology, topology: Topology) -> Directives:
-    """Give each event the edges that `topology` adds to its sites, and drop those that it removes."""
+    """Give each event the edges that `topology` adds to its sites, as unconfirmed, and drop those that it removes."""
     edges = set(names.list_edges(topology))
     new_edges = edges.difference(names.list_edges(old_topology))
 
     def update_edges(event: AudienceEvent) -> AudienceEvent:
         added_edges = {edge for edge in new_edges if event.sites is None or topology.nodes[edge].site in event.sites}
-        return replace(event, edges=tuple(sorted(edges.intersection(event.edges) | added_edges)))
+        return replace(
+            event,
+            edges=tuple(sorted(edges.intersection(event.edges) | added_edges)),
+            unconfirmed_edges=tuple(sorted(edges.intersection(event.unconfirmed_edges) | added_edges)),
+        )
 
     return replace(directives, events=tuple(map(update_edges, directives.events)))
 

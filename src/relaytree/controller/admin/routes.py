@@ -25,6 +25,7 @@ from relaytree.controller.admin.estimates import (
     estimate_event_refusals,
     estimate_plan,
 )
+from relaytree.controller.admin.event_confirmations import estimate_confirmations
 from relaytree.controller.admin.explanation import explain_pair
 from relaytree.controller.admin.export import create_scenario_archive
 from relaytree.controller.admin.health import HealthMonitor, find_published_channels
@@ -66,7 +67,7 @@ class AdminApi:
         self._replica, self._billed_log, self._service = replica, billed_log, service
         self._successor_confirmations = drains.SuccessorConfirmations()
         self._change_lock, self._estimate_lock = asyncio.Lock(), asyncio.Lock()
-        self._event_lock = asyncio.Lock()  # The estimate of an event includes every earlier one.
+        self._event_lock = asyncio.Lock()  # An estimate of events includes every earlier event and `apply`.
 
     def add_routes(self, server: HttpServer) -> None:
         for method, path, handler in (
@@ -221,18 +222,27 @@ class AdminApi:
             raise InputError(f"node name {min(conflicts)!r} belongs to a planner or frontend")
         differences = await asyncio.to_thread(topology_changes.list_differences, current, topology)
         preview = epoch = None
+        estimated_events: dict[AudienceEvent, AudienceEvent] = {}
 
         def create_change(plan: Plan) -> tuple[Topology, Directives]:
             if compute_target_topology(plan) != current:
                 message = f"another change of the topology was saved after epoch {base.epoch}; try again"
                 raise HttpError(503, "unavailable", message)
             directives = topology_changes.prune_directives(drains.extend_drains(plan.directives, topology), topology)
-            return topology, events.add_new_edges(directives, current, topology)
+            directives = events.add_new_edges(directives, current, topology)
+            new_events = tuple(estimated_events.get(event, event) for event in directives.events)
+            return topology, msgspec.structs.replace(directives, events=new_events)
 
         if differences:
-            demand = await get_live_demand(self._replica, base.topology)
-            preview, _ = await self._estimate_change(base, demand, Change(*create_change(base)))
-            epoch = None if is_dry_run else await self._save_change(request, create_change, changes=differences)
+            async with self._event_lock:
+                plan, demand = await self._get_plan_and_demand()
+                _, directives = create_change(plan)
+                (preview, _), (estimated_events, refused_edges) = await asyncio.gather(
+                    self._estimate_change(plan, demand, Change(topology, directives)),
+                    estimate_confirmations(plan, demand, topology, directives, self._settings),
+                )
+                preview = msgspec.structs.replace(preview, refused_event_edges=refused_edges)
+                epoch = None if is_dry_run else await self._save_change(request, create_change, changes=differences)
         result = {"epoch": epoch, "changes": differences, "preview": preview, "topology": topology}
         return create_json_response(
             result | {"unreleased_resources": [] if is_dry_run else await self._wait_for_release()}
