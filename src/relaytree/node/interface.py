@@ -71,6 +71,9 @@ class ViewerLoad(Protocol):
     def get_free_share(self) -> float:
         """Return the share of the node's viewer capacity that is free; 0 if it accepts no new viewer."""
 
+    def get_signed_share(self) -> float:
+        """Return `get_free_share`, negated if the node is overloaded. It is then the last choice of steering."""
+
     def reserve_capacity(self, channel: int) -> bool:
         """Hold the rate of one viewer of `channel` for the last redirect of a request; return whether it fits."""
 
@@ -166,7 +169,7 @@ class DataPlane(Protocol):
         """Leave `duration_s` out of the CPU time by which the node judges its load, because it yields to forwarding."""
 
     async def probe_free_share(self, node: int, timeout_s: float) -> float | None:
-        """Return `ViewerLoad.get_free_share` of `node`, or None if it is not ready or silent on its data address."""
+        """Return `ViewerLoad.get_signed_share` of `node`, or None if it is not ready or silent on its data address."""
 
     async def reserve_viewer_capacity(self, node: int, channel: int, timeout_s: float) -> bool | None:
         """Return `ViewerLoad.reserve_capacity` of `node`, or None if it is silent. Earlier releases reserve nothing."""

@@ -2,7 +2,6 @@
 
 import asyncio
 import contextlib
-import math
 import random
 import socket
 import time
@@ -117,7 +116,7 @@ class NetworkNode(ForwardingCore):
 
     async def probe_free_share(self, node: int, timeout_s: float) -> float | None:
         answer = await self._send_probe(node, timeout_s)
-        return None if answer is None or answer == handshake.NOT_READY_ANSWER else answer[0] / 255
+        return None if answer is None else handshake.decode_probe_answer(answer)
 
     async def reserve_viewer_capacity(self, node: int, channel: int, timeout_s: float) -> bool | None:
         answer = await self._send_probe(node, timeout_s, channel)
@@ -243,10 +242,10 @@ class NetworkNode(ForwardingCore):
                 self._start_task(self.serve_management_connection(connection.socket, exchange))
             return self.serve_management_connection is not None
         if hello.is_probe:
-            free_share = 0 if self._viewer_load is None else self._viewer_load.get_free_share()
+            free_share = 0 if self._viewer_load is None else self._viewer_load.get_signed_share()
             if hello.epoch and self._viewer_load and not self._viewer_load.reserve_capacity(hello.epoch - 1):
                 free_share = 0
-            answer = bytes([math.ceil(255 * free_share)])
+            answer = handshake.encode_probe_answer(free_share)
             await connection.write_all(answer if self.is_ready() else handshake.NOT_READY_ANSWER)
             return False
 

@@ -5,11 +5,13 @@ source -> target  a nonce and a proof; sent only when the source has that epoch 
 target -> source  a proof
 
 A probe ends after the hello, which the source answers with one byte: its free viewer capacity, from 0 to 255.
+An overloaded source sends 1 before that byte, which alone reads as the least capacity.
 A source that is not ready answers with `NOT_READY_ANSWER`, whose first byte alone reads as no capacity.
 A hello with `MANAGEMENT_MAGIC` starts no link, but a connection of `control.peers`.
 """
 
 import hmac
+import math
 import secrets
 import struct
 from typing import NamedTuple
@@ -66,3 +68,16 @@ class Handshake:
         proof = self._transcript.digest()[:PROOF_SIZE]
         self._transcript.update(proof)
         return fields + proof
+
+
+def encode_probe_answer(signed_share: float) -> bytes:
+    """Round up the free share of `ViewerLoad.get_signed_share`."""
+    value = math.ceil(255 * abs(signed_share))
+    return bytes([1, value] if signed_share < 0 else [value])
+
+
+def decode_probe_answer(answer: bytes) -> float | None:
+    """Return the signed share, or None if the source is not ready."""
+    if answer == NOT_READY_ANSWER:
+        return None
+    return (-answer[1] if len(answer) > 1 else answer[0]) / 255

@@ -24,11 +24,11 @@ BLOCKED_TIMEOUT_S = 0.5
 _MAX_WAITED_MS = 1000
 _REDIRECT_DURATION_MS = 100  # Allowed for the viewer's round trips, which no edge observes.
 _PROBE_BATCH_SIZE = 8
-LAST_CHOICE_SHARE = 1 / 255  # The lowest positive answer to a probe. An overloaded edge gives it.
 # After this long without an answer, all edges of the site are probed, so that the timeouts of silent ones overlap.
 _SLOW_PROBE_DURATION_S = PROBE_TIMEOUT_S / 5
 
 # Takes an edge and a timeout. Returns the free share of that edge's viewer capacity, or None if it has failed.
+# The share of an overloaded edge is negated.
 ProbeEdge = Callable[[int, float], Awaitable[float | None]]
 # Takes an edge, a channel and a timeout. Returns whether that edge holds capacity for a viewer; None if it is silent.
 ReserveCapacity = Callable[[int, int, float], Awaitable[bool | None]]
@@ -83,8 +83,9 @@ class Router:
             return edge
         edges = [edge for edge, share in shares.items() if self._has_capacity(channel, edge, share)]
         edges = edges or [edge for edge, share in shares.items() if self._may_have_capacity(channel, edge, share)]
-        edges = edges or [edge for edge in plan.site_edges if shares.get(edge) == LAST_CHOICE_SHARE]
-        return random.choices(edges, [shares[edge] or 0 for edge in edges])[0] if edges else None
+        # An overloaded edge is the last choice.
+        edges = edges or [edge for edge in shares if self._may_have_capacity(channel, edge, -(shares[edge] or 0))]
+        return random.choices(edges, [abs(shares[edge] or 0) for edge in edges])[0] if edges else None
 
     async def can_reach_source(self, channel: int) -> bool:
         """Return whether any origin, or a node from which the site receives `channel`, answers a probe."""
@@ -104,7 +105,7 @@ class Router:
         """
         probe = self._probes.get(edge)
         share = probe.result() if probe is not None and probe.done() else None
-        if self._redirected_shares.get(edge, 0.0) * len(self.plan.site_edges) <= (share or 0.0):
+        if self._redirected_shares.get(edge, 0.0) * len(self.plan.site_edges) <= abs(share or 0.0):
             return True
         await asyncio.sleep(PROBE_TIMEOUT_S)
         return await self._find_free_edge(channel, [edge], 0.0, {}) is not None
@@ -140,7 +141,7 @@ class Router:
                 for site_edge in self.plan.site_edges:
                     self._start_probe(site_edge)
             if (share := await asyncio.shield(probe)) is not None:
-                share = max(share - self._redirected_shares.get(edge, 0.0), 0.0)
+                share = math.copysign(max(abs(share) - self._redirected_shares.get(edge, 0.0), 0.0), share)
             shares[edge] = share
             if share is not None and share > min_share and self._has_capacity(channel, edge, share):
                 return edge
@@ -155,7 +156,7 @@ class Router:
 
     def _has_capacity(self, channel: int, edge: int, share: float | None) -> bool:
         """Like `_may_have_capacity`, whatever the rounding has added."""
-        if share is None or share <= LAST_CHOICE_SHARE or not self._may_have_capacity(channel, edge, share):
+        if share is None or not self._may_have_capacity(channel, edge, share):
             return False
         rate_kbps, limit_kbps = self._get_rates_kbps(channel, edge)
         return math.isinf(limit_kbps) or share >= compute_viewer_share(rate_kbps, limit_kbps)

@@ -22,7 +22,7 @@ from relaytree.node.viewers.feed import ChannelFeed
 from relaytree.node.viewers.invitations import Invitations
 from relaytree.node.viewers.pauses import PauseDetector
 from relaytree.node.viewers.responses import RecordResponse, ResponseGroup, StreamCounters, TransportStreamResponse
-from relaytree.node.viewers.steering import BLOCKED_TIMEOUT_S, LAST_CHOICE_SHARE, Router, SteeredRequest
+from relaytree.node.viewers.steering import BLOCKED_TIMEOUT_S, Router, SteeredRequest
 from relaytree.node.viewers.stream_protocol import StreamProtocol, StreamRequest
 from relaytree.node.viewers.viewer import Viewer
 from relaytree.node.workers.messages import StreamFormat
@@ -82,7 +82,7 @@ class SubscriptionService:
         self._data_plane, self._steered_count = data_plane, 0
         self._feeds: dict[int, ChannelFeed] = {}
         self.router = Router(
-            data_plane.plan, data_plane.probe_free_share, self.get_free_share, data_plane.reserve_viewer_capacity
+            data_plane.plan, data_plane.probe_free_share, self.get_signed_share, data_plane.reserve_viewer_capacity
         )
         self._invitations = Invitations(self.router, self._feeds, self.subscriptions)
         self._pauses = PauseDetector()
@@ -157,8 +157,11 @@ class SubscriptionService:
         """Return the share of this edge's viewer capacity that is open to steered viewers."""
         data_plane = self._data_plane
         is_open = data_plane.is_ready() and not data_plane.is_draining()
-        share = self.capacity.get_free_share() if is_open else 0.0
-        return share if data_plane.get_overload() is None else min(share, LAST_CHOICE_SHARE)
+        return self.capacity.get_free_share() if is_open else 0.0
+
+    def get_signed_share(self) -> float:
+        share = self.get_free_share()
+        return share if self._data_plane.get_overload() is None else -share
 
     def reserve_capacity(self, channel: int) -> bool:
         return self.get_free_share() > 0 and self.capacity.add_reservation(channel)
