@@ -181,6 +181,21 @@ def test_jitter_refuses_no_join_far_below_the_real_capacity(delay_ms, jitter_ms)
         assert sinks[0].frame_count > 0, (seed, sinks[0].refusal)
 
 
+@pytest.mark.parametrize("max_ended_count", [4, pytest.param(0, marks=pytest.mark.xfail(reason="CG2"))])
+def test_join_above_the_real_capacity_has_a_trial_despite_jitter(max_ended_count):
+    """Without a trial, each of the six seeds admits one excess join and ends it."""
+    ended_count = 0
+    for seed in range(6):
+        cluster = start_cluster([1], create_chain(1, 60), channel_count=8, seed=seed, bitrate_kbps=2000)
+        cluster.network.jitter_share = 0.5
+        limit_trunk_rate(cluster, 0, 1, 9000)
+        for channel in range(8):
+            cluster.add_viewers(channel, 1, delay_s=0 if channel < 2 else 6 + channel)
+        cluster.network.run_for(16.0)
+        ended_count += count_ended_streams(cluster)
+    assert ended_count <= max_ended_count
+
+
 def test_throttled_relay_ends_no_stream_that_has_another_path():
     run_slowdown(75)
 

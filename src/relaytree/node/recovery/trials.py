@@ -97,7 +97,7 @@ def check_replay(
 def _may_exceed_capacity(node: NodeState, upstream: Upstream, now_s: float) -> bool:
     """Return whether a join needs a trial although no queue has shown a capacity."""
     link, overload = upstream.link, node.overload
-    if link.row.fixed_delay_ms > _MAX_UNMEASURED_TRIAL_DELAY_MS or link.lag.has_jitter:
+    if link.row.fixed_delay_ms > _MAX_UNMEASURED_TRIAL_DELAY_MS:
         return False
     has_headroom = link.saturation.has_headroom(overload.ingress.load_kbps + upstream.rate_kbps, now_s)
     return overload.is_near_capacity(upstream.rate_kbps, now_s) and not has_headroom
