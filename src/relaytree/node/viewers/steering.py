@@ -192,6 +192,7 @@ class SteeredRequest:
         waited_ms += len(self._visited_edges) * _REDIRECT_DURATION_MS
         self._arrival_time_s = arrival_time_s
         self.has_used_all_redirects = len(self._visited_edges) == MAX_REDIRECT_COUNT
+        self.has_skipped_target = False  # A preferred edge has capacity for the viewer, but is nearly full.
         # The promised time to an answer counts from the viewer's first request.
         self.start_time_s = self._arrival_time_s - min(waited_ms, _MAX_WAITED_MS) / 1000
         self.redirect_deadline_s = self.start_time_s + _MAX_WAITED_MS / 1000
@@ -206,6 +207,7 @@ class SteeredRequest:
         while (edge := await self._select_target(full_edges)) is not None:
             # The request cannot return, so it would be refused if a burst filled all the other edges.
             if can_serve_here and not await router.has_spare_capacity(self._channel, edge):
+                self.has_skipped_target = True
                 return None
             if can_serve_here and not await router.confirm_capacity(self._channel, edge):
                 return None

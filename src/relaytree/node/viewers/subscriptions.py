@@ -258,18 +258,20 @@ class SubscriptionService:
         timeout_s = BLOCKED_TIMEOUT_S
         while not sink.decision.done() and time.monotonic() < steering.redirect_deadline_s:
             await asyncio.wait([sink.decision], timeout=timeout_s)
-            if not sink.decision.done() and self._is_blocked_locally(channel):
+            if not sink.decision.done() and self._is_blocked_locally(steering, channel):
                 location = await steering.find_redirect(can_serve_here=False)
                 return None if sink.decision.done() else location
             timeout_s = MIN_RETRY_DELAY_S
         return None
 
-    def _is_blocked_locally(self, channel: int) -> bool:
+    def _is_blocked_locally(self, steering: SteeredRequest, channel: int) -> bool:
         """Another edge does better only if this one or its link is full. All share the rest of the path."""
         if self._data_plane.get_overload() is not None:
             return True
         if not self._feeds[channel].is_blocked_by_capacity:
             return False
+        if steering.has_skipped_target:  # That edge may receive the channel already.
+            return True
         plan = self._data_plane.plan
         return not any(plan.index in plan.list_ingress_nodes(channel, tree) for tree in (PRIMARY_TREE, BACKUP_TREE))
 
