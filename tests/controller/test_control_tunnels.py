@@ -161,3 +161,40 @@ async def test_node_reports_cut_trunks_only_through_a_neighbor_in_another_site(n
         assert not network.clients[1]._cut_sites
     else:
         await wait_until(lambda: network.clients[1]._cut_sites == ("center",))
+
+
+@pytest.mark.parametrize(
+    ("silent_site", "has_uplink", "expected"), [("cut", True, ("cut",)), ("cut", False, ()), ("center", True, ())]
+)
+async def test_node_behind_a_local_neighbor_reports_cut_trunks_if_its_uplink_works(
+    network, monkeypatch, silent_site, has_uplink, expected
+):
+    """The neighbor reaches the frontend in `center`, so that trunk works."""
+    create_tunnels, open_tunnel = network.create_tunnels, ControlClient._open_tunnel
+
+    async def create_tunnels_with_silent_site(index):
+        tunnels, peers = await create_tunnels(index)
+        if index:
+            tunnels.neighbors = (
+                Neighbor("node-0", "site-1", network.addresses[0]),
+                Neighbor("node-2", "site-2", network.addresses[2]),
+                Neighbor("silent", silent_site, network.planner.address),
+            )
+        return tunnels, peers
+
+    def open_tunnel_with_silent_frontend(client, tunnels, frontend_sites, *arguments):
+        return open_tunnel(client, tunnels, frontend_sites | {silent_site}, *arguments)
+
+    monkeypatch.setattr(SessionPool, "get_silent_sites", lambda _pool: {silent_site})
+    monkeypatch.setattr(ControlClient, "_open_tunnel", open_tunnel_with_silent_frontend)
+    monkeypatch.setattr(network, "create_tunnels", create_tunnels_with_silent_site)
+    if has_uplink:
+        await create_tunnels(2)  # It answers pings, and offers no tunnel.
+    for index in range(2):
+        await network.start_node(index)
+    await wait_until(lambda: NAMES[1] in network.connected_names)
+    if expected:
+        await wait_until(lambda: network.clients[1]._cut_sites == expected)
+    else:
+        await asyncio.sleep(1.0)
+        assert not network.clients[1]._cut_sites

@@ -236,7 +236,12 @@ class ControlClient:
         """Meanwhile find the cut trunks, because no time is left for the leader's own probes."""
 
         async def report_cut_sites() -> None:
-            if cut_sites := await search & self._pool.get_silent_sites():
+            silent_sites = await search
+            if tunnels.is_local_neighbor(neighbor) and (
+                silent_sites == sites or tunnels.get_frontend_site(connection.peer.name) in silent_sites
+            ):
+                return  # Only this node's own uplink may have failed.
+            if cut_sites := silent_sites & self._pool.get_silent_sites():
                 self._cut_sites, self._cut_sites_expiry_s, self._previous_encoded_state = (
                     tuple(cut_sites),
                     expiry_s,
@@ -245,12 +250,11 @@ class ControlClient:
                 self._send_report(is_snapshot=False)
 
         expiry_s = self._loop.time() + PARENT_TIMEOUT_S
-        sites = frontend_sites if is_cut_off else set()
+        sites = tunnels.select_pinged_sites(frontend_sites) if is_cut_off else set()
         search = self._tasks.create_task(tunnels.find_silent_sites(sites, self._pool.ping_timeout_s))
-        tunnel = await tunnels.open_tunnel(timeout_s, is_cut_off)
-        if not tunnels.is_local_neighbor(tunnel[1]):  # Otherwise only this node's own uplink may have failed.
-            self._tasks.create_task(report_cut_sites())
-        return tunnel
+        connection, neighbor = await tunnels.open_tunnel(timeout_s, is_cut_off)
+        self._tasks.create_task(report_cut_sites())
+        return connection, neighbor
 
     def _send_heartbeats(self) -> None:
         for session in self._pool.get_sessions():

@@ -26,6 +26,7 @@ from relaytree.runtime.tls import Credentials, Identity
 MAX_HOP_COUNT = 32  # A path within the default delay bound has no more.
 MAX_SERVED_TUNNEL_COUNT = 256
 NEIGHBOR_BATCH_SIZE = 6  # This many more neighbors are asked in each RESPONSE_CHECK_INTERVAL_S.
+_EXTRA_PINGED_SITE_COUNT = 2
 
 _empty_decoder = msgspec.msgpack.Decoder(None)
 
@@ -35,7 +36,17 @@ class Tunnels:
         self.neighbors: tuple[Neighbor, ...] = ()
         self._peers, self._credentials, self._site = peers, credentials, site
         self._frontend_identities = {Identity("frontend", frontend.name) for frontend in frontends}
+        self._frontend_sites = {frontend.name: frontend.site for frontend in frontends}
         self._served_count = 0
+
+    def get_frontend_site(self, name: str) -> str:
+        return self._frontend_sites[name]
+
+    def select_pinged_sites(self, frontend_sites: Set[str]) -> set[str]:
+        """Return the adjacent ones of `frontend_sites`, and the nearest others, whose answers show a working uplink."""
+        sites = dict.fromkeys(neighbor.site for neighbor in self.neighbors if not self.is_local_neighbor(neighbor))
+        other_sites = [site for site in sites if site not in frontend_sites]
+        return sites.keys() - other_sites[_EXTRA_PINGED_SITE_COUNT:]
 
     def is_local_neighbor(self, neighbor: Neighbor) -> bool:
         return neighbor.site == self._site

@@ -1,0 +1,9 @@
+# CJ2: two simultaneous cuts of long trunks end streams (open)
+
+- **Found by** an independent tester (a model), on real processes.
+- **Symptom.** The two cheapest of a site's three 45 ms trunks were cut together. Streams ended in 6 of 8 cuts, and had frames again after 2.2 s (ORDER-7).
+- **Cause.** The probes of a detour start 0.1 s and two round trips after those of the suspected trunk. The verdicts came after about 1.25 and 1.55 s, and the
+  second leaves no time for an epoch and a new link.
+- **Not tried.** Earlier probes would not suffice: in a run where a tunnel's report made both trunks lost after 1.29 s, the streams ended too.
+  The third trunk probably requires a reservation before the cuts, as in [R2](R2-cut-with-long-trunks.md).
+- **Test.** `test_streams_survive_simultaneous_cuts_of_two_of_three_trunks` in `tests/end_to_end/test_cut_with_long_trunks.py`, as an expected failure.
