@@ -78,3 +78,18 @@ async def test_request_beyond_the_queue_limit_is_answered_and_frees_its_connecti
         waiting_request.cancel()
     finally:
         await server.close()
+
+
+async def test_paced_error_reaches_a_client_whose_body_is_incomplete(monkeypatch) -> None:
+    monkeypatch.setattr(http, "_PACING_TIMEOUT_S", 1.5 * http._LINGERING_TIME_S)
+    monkeypatch.setattr(http, "_REQUEST_DURATION_S", 100.0)
+    server = HttpServer(Authorizer({}), lambda: None)
+    port = await server.start("127.0.0.1:0")
+    try:
+        await send_requests(port, "/healthz", 1, 200)
+        reader, writer = await asyncio.open_connection("127.0.0.1", port)
+        with contextlib.closing(writer):
+            writer.write(b"PUT /none HTTP/1.1\r\nHost: node\r\nTransfer-Encoding: chunked\r\n\r\n")
+            assert (await asyncio.wait_for(reader.read(), 5)).startswith(b"HTTP/1.1 404")
+    finally:
+        await server.close()

@@ -330,8 +330,14 @@ class HttpServer:
     async def _handle_request(self, request: web.Request, handler: Handler) -> web.StreamResponse:
         """A connection's next request waits for this answer, and even a 429 takes CPU time."""
         response = await self._convert_errors(request, handler)
-        if PERMISSION_KEY in request:
-            return response
+        has_unread_body = response.status >= 400 and response.keep_alive is False
+        if PERMISSION_KEY not in request:
+            await self._pace_response(response)
+        if has_unread_body and request.transport is not None:  # A TLS shutdown would wait for a client that only sends.
+            asyncio.get_running_loop().call_later(_LINGERING_TIME_S, request.transport.abort)
+        return response
+
+    async def _pace_response(self, response: web.StreamResponse) -> None:
         try:
             async with asyncio.timeout(_PACING_TIMEOUT_S):
                 await self._anonymous_pacer.wait_for_budget()
@@ -339,7 +345,6 @@ class HttpServer:
             response.force_close()
         else:
             self._anonymous_pacer.record_work(_REQUEST_DURATION_S)
-        return response
 
     async def _convert_errors(self, request: web.Request, handler: Handler) -> web.StreamResponse:
         allow_header: dict[str, str] = {}
@@ -357,8 +362,6 @@ class HttpServer:
         response = web.Response(status=status, headers=headers | allow_header, body=body)
         if not request.content.is_eof():
             response.force_close()
-            if request.transport is not None:  # A TLS shutdown would wait for a client that only sends.
-                asyncio.get_running_loop().call_later(_LINGERING_TIME_S, request.transport.abort)
         if request.match_info.route in self._publisher_routes:
             self._log_rejected_publisher(request, status, Refusal(reason, message))
         return response
