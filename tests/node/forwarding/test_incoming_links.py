@@ -85,3 +85,14 @@ def test_invalid_read_closes_its_link_and_other_reads_are_forwarded():
         relay.receive_chunks([(0, first_frame + b"\xff"), (0, second_frame), (1, other_frame)])
     assert b"".join(relay.queue) == first_frame + other_frame
     assert [relay.state.incoming_links[parent].connection is None for parent in PARENTS] == [True, False]
+
+
+@pytest.mark.parametrize(("pause_s", "is_written"), [(0.1, True), (5.0, False)])
+def test_relay_that_is_paused_after_its_reads_writes_only_after_reading_again(monkeypatch, pause_s, is_written):
+    relay = SteadyRelay()
+    relay.receive_chunks([(0, b"".join(relay.create_frames(0, 3).values()))])
+    shaper, now_s = relay.state.outgoing_links[CHILD].shaper, relay.state.clock()
+    sent_bytes, times_s = shaper.sent_bytes, iter([now_s])
+    monkeypatch.setattr(relay.state, "clock", lambda: next(times_s, now_s + pause_s))
+    relay._core.process_events()
+    assert (shaper.sent_bytes > sent_bytes) == is_written

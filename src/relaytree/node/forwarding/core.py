@@ -113,7 +113,7 @@ class ForwardingCore:
             for channel in sorted(channels, key=_get_viewer_count, reverse=True):  # The most watched ask first.
                 if node.channels.get(channel.index) is channel:
                     self._update_channel(channel, now_s)
-        flush_delay_s = min(self.links.flush_links(node.clock()), release_delay_s)
+        flush_delay_s = min(self.links.flush_links(node.clock(), read_time_s=now_s), release_delay_s)
         if self._check_time_s == math.inf and (node.channels or node.active_outgoing_links or self._may_be_origin()):
             self._check_time_s = self._running_time_s = now_s + CHECK_INTERVAL_S
         return min(now_s + flush_delay_s, self._check_time_s, *self.links.incoming.reconnect_times_s.values())

@@ -37,9 +37,9 @@ class LinkManager:
         else:
             self.outgoing.close_link(link)
 
-    def flush_links(self, now_s: float) -> float:
+    def flush_links(self, now_s: float, read_time_s: float) -> float:
         """Write what is queued. Return the delay until the next flush, which is infinite if nothing is left."""
-        delay_s = self.outgoing.flush_links(now_s)
+        delay_s = self.outgoing.flush_links(now_s, read_time_s)
         if self._node.pending_outboxes and not self.incoming.flush_outboxes():
             return 0.0
         return delay_s

@@ -15,7 +15,10 @@ from relaytree.node.links.wire import (
     decode_child_message,
 )
 from relaytree.node.recovery import paced_subscriptions, rate_requests, replays
-from relaytree.node.timing import CHILD_TIMEOUT_S, UNPLANNED_CHILD_TIMEOUT_S
+from relaytree.node.timing import CHILD_TIMEOUT_S, SUSPICION_TIMEOUT_S, UNPLANNED_CHILD_TIMEOUT_S
+
+# Less than a suspicion, a verdict and a release take together.
+_MAX_READ_AGE_S = 2 * SUSPICION_TIMEOUT_S
 
 
 class OutgoingLinkManager:
@@ -112,9 +115,13 @@ class OutgoingLinkManager:
             if row is not link.row or have_envelopes_changed:
                 self._downstreams.apply_row(link, row, have_envelopes_changed)
 
-    def flush_links(self, now_s: float) -> float:
-        """Write what is queued. Return the delay until the next flush, which is infinite if nothing is left."""
-        delay_s = math.inf
+    def flush_links(self, now_s: float, read_time_s: float) -> float:
+        """Write what is queued. Return the delay until the next flush, which is infinite if nothing is left.
+
+        `read_time_s` is when the connections were read. After a pause since then, they must be read again first,
+        because a link that its target has closed may have lost its reservation.
+        """
+        delay_s, clock, deadline_s = math.inf, self._node.clock, read_time_s + _MAX_READ_AGE_S
         for link in self._node.active_outgoing_links:
             shaper = link.shaper
             if link.paced_queues:
@@ -125,6 +132,8 @@ class OutgoingLinkManager:
                 # The child measures its lag by them, so requested frames without one would look like a queue.
                 if link.heartbeat_time_s <= now_s and (shaper.queue or not shaper.backlog_bytes):
                     shaper.queue.insert(0, self._node.create_heartbeat(link))
+                if clock() > deadline_s:
+                    return 0.0
                 link_delay_s = shaper.flush(now_s)
                 if shaper.backlog_bytes:
                     self.token_wait_end_s = now_s + TOKEN_WAIT_DURATION_S

@@ -1,0 +1,11 @@
+# CL2: a paused relay wrote to links that had been released
+
+- **Found by** `relaytree run curlew-300` with the traces: two of three runs of c630a90 failed with `byte_limit`, and none of three of 679ea37.
+- **Symptom.** As it resumed, the relay wrote about 135 kB to one or two links whose reservation was 0 by then.
+- **Cause.** Inferred, because those histories were not kept. A pause between a poll's reads and its writes went unnoticed, so the relay had not
+  seen that its children had closed. The link records of 30 further pauses show one such write, within the limit.
+  [X6](X6-silent-child-holds-its-trunk.md)'s fix releases these links sooner.
+- **Fix.** No link is written more than 0.4 s after the reads. The next poll reads first. Two runs of the first 109 s passed, but their pauses missed that interval.
+- **Cost.** One clock read for each written link.
+- **Remains.** A pause between that check and the system call still emits that one link's write, as in K29.
+- **Test.** `test_relay_that_is_paused_after_its_reads_writes_only_after_reading_again` in `tests/node/forwarding/test_incoming_links.py`.
