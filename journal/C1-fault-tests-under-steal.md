@@ -24,3 +24,8 @@ The checker measured its use over the wall-clock second of the end, so it also m
 got 94 or 95 of their 102 frames in time, and a fourth started 2.31 s after the heal. What limited the replay is untraced. Only that fault test shows it.
 
 The original end after a refused repair (see `R12-repair-was-refused.md`) and the p99 of 450 ms did not recur.
+
+## Later runs under load
+
+`test_random_overlapping_faults` with seed 1 and no slowdowns failed once in a full run of 1c6c2bf beside other load, with "its repair was refused".
+With 21 clusters at once on 32 vCPUs, f0bbb0d and 1c6c2bf each failed 1 of 7 runs, and 0068b4b none of 28. The cause was not traced.

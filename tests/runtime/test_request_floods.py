@@ -63,6 +63,7 @@ async def test_requests_of_over_a_thousand_connections_are_paced() -> None:
 
 
 async def test_request_beyond_the_queue_limit_is_answered_and_frees_its_connection(monkeypatch) -> None:
+    assert http._PACING_TIMEOUT_S < 5  # The limit of the read below also holds for the real value.
     monkeypatch.setattr(http, "_PACING_TIMEOUT_S", 1.0)
     monkeypatch.setattr(http, "_REQUEST_DURATION_S", 100.0)
     server = HttpServer(Authorizer({}), lambda: None)
