@@ -8,5 +8,5 @@
 - **Rejected.** Making the contact part of `is_ready_to_lead`: without frontends, a leader with a failed worker would have no successor, and a starting
   frontend that connects to a follower first would cause an election.
 - **Cost.** The election starts about 1.4 s after the cut. While no replica has contact, one that follows a resignation starts 300 ms later.
-- **Not changed.** A leader stays if its only frontend reaches no node.
+- **Later.** [DF5](DF5-frontend-without-nodes-keeps-leader.md) covers a leader whose only frontend reaches no node.
 - **Tests.** `tests/consensus/test_frontend_contact.py`, `tests/end_to_end/test_leader_without_frontend.py`.

@@ -179,3 +179,16 @@ def test_drain_target_without_an_alternative_serves_again_after_its_fault(is_tru
         driver.set_viewers(refused_pairs, 1, is_blocked=True)
     assert set(driver.settle(10).served_pairs) == driver.pairs
     assert (find_obstacle(driver, target, {})[0] is None) == (change == "departure")
+
+
+def test_inactive_origin_is_unsafe_while_it_has_the_only_publisher() -> None:
+    """DF1: the channel fails over to it as soon as it has a path to a viewer."""
+    driver = EngineDriver(create_mixed_site_topology(has_backup=True))
+    target = drain_target(driver, "node:backup")
+    reports = {node: NodeReport(node, 0, driver.plan.epoch, published_channels=[0]) for node in (ORIGIN, BACKUP_ORIGIN)}
+    assert find_obstacle(driver, target, reports) == (None, False)
+    del reports[ORIGIN]
+    assert find_obstacle(driver, target, reports) == ("no other available origin has a publisher of channel-0", True)
+    driver.engine.close_channels([0])
+    driver.run_for(5)
+    assert find_obstacle(driver, target, reports) == (None, False)

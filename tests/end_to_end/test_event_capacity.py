@@ -71,3 +71,23 @@ async def test_apply_names_the_confirmed_edge_that_no_longer_fits_beside_a_viewe
         await deployment.operator.run_command("event", "add", "final", *OPTIONS)
         assert await apply_capacity(3) == []
         assert await apply_capacity(1.8) == [("final", "far-1", "capacity")]
+
+
+async def test_commands_show_unconfirmed_edges_and_the_events_of_a_removed_channel(deployment: Deployment) -> None:
+    """DF3."""
+
+    async def fetch_unconfirmed_counts() -> dict[str, int]:
+        events = (await operator.fetch_json("event", "list"))["events"]
+        return {event["name"]: event["unconfirmed_edge_count"] for event in events}
+
+    operator = deployment.operator
+    await operator.run_command("event", "add", "final", *OPTIONS)
+    result = await operator.fetch_json("event", "add", "earlier", *EARLIER_OPTIONS, expected_status=1)
+    assert result["event"]["unconfirmed_edge_count"] == 1
+    assert await fetch_unconfirmed_counts() == {"final": 0, "earlier": 1}
+    directory = SmallNetwork(NODES, TRUNKS, CHANNELS[:1]).write_scenario_files(deployment)
+    for options in (["--dry-run"], []):
+        changes = (await operator.fetch_json("apply", directory, *options))["changes"]
+        removals = [(each["kind"], each["name"]) for each in changes if each["action"] == "remove"]
+        assert removals == [("channel", "news"), ("event", "earlier")]
+    assert await fetch_unconfirmed_counts() == {"final": 0}

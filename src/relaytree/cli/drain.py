@@ -30,7 +30,7 @@ def command(
         return client.fetch_json(method, "drains", target)
 
     status = fetch_status("PUT")
-    while not (status["is_safe_to_stop"] or status["has_no_alternative"]) and time.monotonic() < deadline_s:
+    while _is_in_progress(status) and time.monotonic() < deadline_s:
         time.sleep(POLL_INTERVAL_S)
         try:
             status = fetch_status("GET")
@@ -43,3 +43,8 @@ def command(
         if status["viewer_count"]:
             print(f"It still serves {status['viewer_count']} viewers of its own, who must resume on another edge.")
     raise typer.Exit(0 if status["is_safe_to_stop"] else 1)
+
+
+def _is_in_progress(status: dict[str, Any]) -> bool:
+    """`is_drained` becomes False after a concurrent `undrain`."""
+    return bool(status["is_drained"] and not (status["is_safe_to_stop"] or status["has_no_alternative"]))

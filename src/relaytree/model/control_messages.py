@@ -108,6 +108,7 @@ class FrontendState(_Message):
     credentials: tuple[Credential, ...] = ()  # In a connection's first message: the latest that were saved.
     held_epochs: list[tuple[Counter, str]] = []  # The epoch and hash of the frontend, or a node, when it connected.
     requires_epochs: bool = False  # The leader is silent, so this planner sends saved epochs even as a follower.
+    has_node_contact: bool = True  # A node has just sent a message. Without an epoch, `connections` omits that node.
 
 
 class StartRequest(_Message):

@@ -14,6 +14,7 @@ class ViewerShortage(msgspec.Struct, frozen=True):
     message: str
     free_kbps: float  # A channel of at most this rate still fits.
     has_refused_request: bool  # In the last few seconds. Otherwise the edge has redirected them all, or has had none.
+    reason: str = "capacity"  # Of the refusals.
 
 
 class NodeReport(msgspec.Struct, omit_defaults=True, tag=True, gc=False):

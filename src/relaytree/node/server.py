@@ -63,6 +63,7 @@ class NodeApi:
     def complete_report(self, report: NodeReport) -> None:
         """Set the fields that the data plane does not know."""
         report.has_expired_certificate = self._server.has_expired_certificate()
+        self._subscriptions.capacity.record_connection_refusals(self._server.get_error_count("connection_limit"))
         report.viewer_shortage = self._subscriptions.capacity.find_shortage()
 
     def close_streams(self) -> None:

@@ -431,7 +431,10 @@ class OriginFailover:
         candidates = set(interrupted_channels[np.cumsum(branch_counts) <= _MAX_TRIAL_BRANCH_COUNT].tolist())
         candidates |= cut_off_channels & interrupted_channels.tolist()
         candidates |= {
-            each for each in cut_off_channels - self._tried_channels if not state.channels[each]["served_count"]
+            each
+            for each in cut_off_channels - self._tried_channels
+            if not state.channels[each]["served_count"]
+            and (has_new_loss or successors[each] not in inputs.drained_nodes)  # It may have been called safe to stop.
         }
 
         def is_improved(channel: int, was_served: NDArray[np.bool_], is_served: NDArray[np.bool_]) -> bool:

@@ -281,6 +281,9 @@ class HttpServer:
         self._error_counts[refusal.reason] += 1
         return _RejectedConnection(refusal)
 
+    def get_error_count(self, reason: str) -> int:
+        return self._error_counts[reason]
+
     def authorize_token(self, token: str, required_role: TokenRole, channel_name: str | None) -> Permission:
         """Count a request, and raise `HttpError` unless `token` and the rate limit permit it."""
         try:

@@ -123,7 +123,10 @@ class BilledLog:
         return self._replica.planning.is_worker_ready
 
     def has_frontend_contact(self) -> bool:
-        return not all(frontend.is_silent(FRONTEND_SILENCE_TIMEOUT_S) for frontend in self._replica.frontends.values())
+        return any(
+            frontend.has_node_contact and not frontend.is_silent(FRONTEND_SILENCE_TIMEOUT_S)
+            for frontend in self._replica.frontends.values()
+        )
 
     async def handle_leadership(self, is_leader: bool) -> None:
         self._unsaved_shares = None

@@ -88,11 +88,26 @@ def find_closed_channels(plan: Plan) -> set[int]:
     return {index for index, each in assignments if each.is_closed and each.node in plan.directives.drained_nodes}
 
 
+def _collect_published_channels(reports: Mapping[int, NodeReport], excluded_nodes: Set[int]) -> set[int]:
+    return {each for node in reports.keys() - excluded_nodes for each in reports[node].published_channels}
+
+
+def _find_pending_failovers(plan: Plan, report: NodeReport, reports: Mapping[int, NodeReport]) -> set[int]:
+    """Return the channels that are not closed, and whose only publisher stands by at the origin of `report`."""
+    channels, origin = plan.topology.channels, report.node
+    return {
+        index
+        for index in set(report.published_channels) - _collect_published_channels(reports, plan.lost_nodes | {origin})
+        if index < len(channels)
+        and not channels[index].is_removed
+        and origin in {channels[index].origin, channels[index].backup_origin} - {plan.get_active_origin(index)}
+        and not (index in plan.origin_assignments and plan.origin_assignments[index].is_closed)
+    }
+
+
 def list_unclosed_channels(plan: Plan, target: DrainTarget, reports: Mapping[int, NodeReport]) -> list[int]:
     """Return the channels without any publisher that one at an origin of the target would start."""
-    published_channels = {
-        each for node in reports.keys() - plan.lost_nodes for each in reports[node].published_channels
-    }
+    published_channels = _collect_published_channels(reports, plan.lost_nodes)
     closed_channels = {index for index, each in plan.origin_assignments.items() if each.is_closed}
     return [
         index
@@ -171,8 +186,9 @@ def describe_remaining_channels(
     used_channels = active_channels & {*report.published_channels, *watched_channels}
     if report.supports_closed_channels or is_lost:
         used_channels -= find_closed_channels(plan)
-    ready_channels = {each for node in reports.keys() - unavailable_nodes for each in reports[node].published_channels}
-    unready_channels = used_channels - ready_channels
+    if not is_lost:
+        used_channels |= _find_pending_failovers(plan, report, reports)
+    unready_channels = used_channels - _collect_published_channels(reports, unavailable_nodes)
     channel_names = names.format_name_list(channels[each].name for each in unready_channels or used_channels)
     successors = {node for each in unready_channels for node in (channels[each].origin, channels[each].backup_origin)}
     if unreported_nodes := [node for node in successors - unavailable_nodes - reports.keys() if node is not None]:

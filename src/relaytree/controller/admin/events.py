@@ -36,6 +36,7 @@ class EventSummary(msgspec.Struct, frozen=True):
     edge_count: int
     start_time: datetime
     end_time: datetime
+    unconfirmed_edge_count: int  # Those of `edge_count` whose capacity is not guaranteed.
 
 
 def create_event(topology: Topology, name: str, request: EventRequest, now_s: float) -> AudienceEvent:
@@ -139,5 +140,12 @@ def remove_event(directives: Directives, name: str) -> Directives:
 
 
 def summarize_event(topology: Topology, event: AudienceEvent) -> EventSummary:
-    times = (datetime.fromtimestamp(time_s, UTC) for time_s in (event.start_time_s, event.end_time_s))
-    return EventSummary(event.name, topology.channels[event.channel].name, event.viewer_count, len(event.edges), *times)
+    return EventSummary(
+        name=event.name,
+        channel=topology.channels[event.channel].name,
+        viewer_count=event.viewer_count,
+        edge_count=len(event.edges),
+        start_time=datetime.fromtimestamp(event.start_time_s, UTC),
+        end_time=datetime.fromtimestamp(event.end_time_s, UTC),
+        unconfirmed_edge_count=len(event.unconfirmed_edges),
+    )

@@ -62,7 +62,7 @@ def explain_pair(
     elif lost_nodes := plan.lost_nodes & {edge, plan.get_active_origin(channel)}:
         refusal = PairRefusal("unreachable", f"{topology.nodes[min(lost_nodes)].name} is lost", 0.0, 0.0)
     elif not viewer_count and shortage and (rate_kbps := plan.get_descriptor(channel).mean_kbps) > shortage.free_kbps:
-        refusal = PairRefusal("capacity", shortage.message, rate_kbps / 1000, shortage.free_kbps / 1000)
+        refusal = PairRefusal(shortage.reason, shortage.message, rate_kbps / 1000, shortage.free_kbps / 1000)
     path = [] if refusal else _trace_path(plan, channel, edge, is_backup=False)
     return Explanation(
         channel=topology.channels[channel].name,

@@ -237,6 +237,7 @@ class AdminApi:
             async with self._event_lock:
                 plan, demand = await self._get_plan_and_demand()
                 _, directives = create_change(plan)
+                differences += topology_changes.list_removed_events(plan.directives, directives, time.time())
                 (preview, _), (estimated_events, refused_edges) = await asyncio.gather(
                     self._estimate_change(plan, demand, Change(topology, directives)),
                     estimate_confirmations(plan, demand, topology, directives, self._settings),
@@ -288,9 +289,11 @@ class AdminApi:
 
             if not is_dry_run:
                 epoch = await self._save_change(request, create_change, audience=body)
+        unconfirmed_edges = tuple(set(event.edges).difference(estimated_event.list_confirmed_edges()))
+        requested_event = msgspec.structs.replace(event, unconfirmed_edges=unconfirmed_edges)
         result = {
             "epoch": epoch,
-            "event": events.summarize_event(topology, event),
+            "event": events.summarize_event(topology, requested_event),
             "preview": preview,
             "is_feasible": len(refusals) == 0,
             "refusals": {topology.nodes[edge].name: refusal for edge, refusal in refusals.items()},

@@ -20,7 +20,7 @@ FileName = Literal["sites.csv", "nodes.csv", "trunks.csv", "channels.csv"]
 
 class Difference(msgspec.Struct, frozen=True):
     action: Literal["add", "remove", "change"]
-    kind: Literal["site", "node", "trunk", "channel"]
+    kind: Literal["site", "node", "trunk", "channel", "event"]
     name: str
     details: str = ""
 
@@ -102,6 +102,16 @@ def prune_directives(directives: Directives, topology: Topology) -> Directives:
         drained_trunks=directives.drained_trunks & {trunk.sites for trunk in topology.trunks},
         events=tuple(event for event in directives.events if not topology.channels[event.channel].is_removed),
     )
+
+
+def list_removed_events(current: Directives, pruned: Directives, now_s: float) -> list[Difference]:
+    """Return the events that have not ended at `now_s`, and that `prune_directives` has dropped."""
+    kept_names = {event.name for event in pruned.events}
+    return [
+        Difference("remove", "event", event.name, "its channel is removed")
+        for event in current.events
+        if event.name not in kept_names and event.end_time_s > now_s
+    ]
 
 
 def _get_field_value(topology: Topology, item: msgspec.Struct, field: str) -> object:

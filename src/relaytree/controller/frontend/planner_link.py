@@ -58,7 +58,7 @@ class PlannerLink:
         self.name = name
         self.connection: MessageConnection[PlannerMessage] | None = None
         self.pending = FrontendState(0)
-        self._requires_epochs = False
+        self.has_node_contact = self._requires_epochs = False
         self._connect, self._listener, self._clock = connect, listener, clock
         self._is_leader = False
         self._last_message_time_s = self._next_heartbeat_time_s = 0.0
@@ -108,11 +108,11 @@ class PlannerLink:
         state, self.pending = self.pending, FrontendState(0)
         self._next_heartbeat_time_s = self._clock.get_time_s() + PLANNER_HEARTBEAT_INTERVAL_S
         if self.connection is not None:
-            state.epoch, state.requires_epochs = self._listener.get_epoch(), self._requires_epochs
             state.reports, *other_batches = _split_reports(state.reports)
-            self.connection.send(state)
-            for reports in other_batches:
-                self.connection.send(FrontendState(state.epoch, reports=reports, requires_epochs=state.requires_epochs))
+            for message in (state, *(FrontendState(0, reports=reports) for reports in other_batches)):
+                message.epoch, message.requires_epochs = self._listener.get_epoch(), self._requires_epochs
+                message.has_node_contact = self.has_node_contact
+                self.connection.send(message)
 
     async def _run_connection(self) -> None:
         connection = self.connection = await self._connect(PLANNER_CONNECT_TIMEOUT_S)

@@ -12,7 +12,7 @@ from relaytree.controller.clock import StallAwareClock
 from relaytree.controller.frontend.distributor import Distributor, NodeSession
 from relaytree.controller.frontend.planner_link import PlannerLink
 from relaytree.controller.planner.report_table import ReportTable, find_report_error, restrict_report
-from relaytree.controller.timing import BATCH_DELAY_S, PING_TIMEOUT_S, TICK_INTERVAL_S
+from relaytree.controller.timing import BATCH_DELAY_S, DISCONNECTION_TIMEOUT_S, PING_TIMEOUT_S, TICK_INTERVAL_S
 from relaytree.model.control_messages import (
     NODE_SILENCE_TIMEOUT_S,
     Acknowledgement,
@@ -269,7 +269,10 @@ class Frontend:
                 self._complete_probe(probe_id, ProbeOutcome.NO_ANSWER)
         self.distributor.handle_tick(now_s)
         has_new_request = self.distributor.update_start_request()
+        earliest_time_s = now_s - DISCONNECTION_TIMEOUT_S
+        has_node_contact = any(session.last_message_time_s > earliest_time_s for session in self._sessions.values())
         for link in self.links:
+            link.has_node_contact = has_node_contact
             link.handle_tick(now_s)
             if has_new_request and link.connection is not None:
                 link.flush_pending()  # The planner learns of a node's connection before it grants its start.

@@ -34,6 +34,7 @@ class FrontendPeer:
     ) -> None:
         self.connection = connection
         self.epoch: int | None = None  # The latest epoch that the frontend holds or was sent.
+        self.has_node_contact = False  # As in the latest `FrontendState`.
         self._saved, self._planning, self._clock = saved, planning, clock
         self._start_request: StartRequest | None = None
         self._requires_epochs = False
@@ -80,7 +81,7 @@ class FrontendPeer:
                 self._start_request = message if message.node_count else None
                 self._may_grant_start.set()
                 continue
-            self._requires_epochs = message.requires_epochs
+            self._requires_epochs, self.has_node_contact = message.requires_epochs, message.has_node_contact
             if self.epoch is None or message.requires_epochs:
                 self._may_send_entries.set()
             self.epoch = max(self.epoch or 0, message.epoch)

@@ -90,6 +90,7 @@ class ViewerCapacity:
         self._overloaded_mbps = self._relieved_mbps = 0.0  # The admitted rate before and after that overload.
         self._waiting_requests: dict[WorkerLoad, list[_WaitingRequest]] = {}  # Heaps.
         self._refused_channel, self._refusal_time_s = 0, -math.inf  # Of the latest `record_refusal` that counted.
+        self._connection_refusal_count, self._connection_refusal_time_s = 0, -math.inf
         pool.handle_reports = self._shed_overload
 
     def create_allocation(self, viewer: Viewer, channel: int, worker_load: WorkerLoad, time_s: float) -> Allocation:
@@ -122,9 +123,17 @@ class ViewerCapacity:
         if self._find_channel_refusal(channel) is not None:
             self._refused_channel, self._refusal_time_s = channel, time.monotonic()
 
+    def record_connection_refusals(self, total_count: int) -> None:
+        """Record the number of answers 503 `connection_limit` since the start of the process."""
+        if total_count > self._connection_refusal_count:
+            self._connection_refusal_count, self._connection_refusal_time_s = total_count, time.monotonic()
+
     def find_shortage(self) -> ViewerShortage | None:
         is_recent = time.monotonic() < self._refusal_time_s + _REFUSAL_RETENTION_S
         recent_refusal = self._find_channel_refusal(self._refused_channel) if is_recent else None
+        if (refusal := self._pool.get_connection_refusal()) is not None:
+            has_refused = time.monotonic() < self._connection_refusal_time_s + _REFUSAL_RETENTION_S
+            return ViewerShortage(refusal.message, 0.0, has_refused or recent_refusal is not None, refusal.reason)
         if (refusal := recent_refusal or (self.find_full_reason() if self._allocations else None)) is None:
             return None
         declared_mbps = self._get_declared_limit_mbps() - max(self._excess_mbps, 0.0)

@@ -12,6 +12,7 @@ import structlog
 
 from relaytree.model.delay_histogram import DELAY_BUCKET_COUNT, add_histograms
 from relaytree.model.errors import InputError
+from relaytree.model.refusal import Refusal
 from relaytree.node.io.connections import TCP_NOTSENT_LOWAT
 from relaytree.node.workers import messages
 from relaytree.node.workers.child_process import REPORT_INTERVAL_S, RESTART_DELAY_S, SILENCE_TIMEOUT_S
@@ -106,6 +107,10 @@ class WorkerPool:
         if not self._is_listening:
             return 0.0
         return (self._count_connections() - len(self._excess_transports)) / max(self._settings.max_connection_count, 1)
+
+    def get_connection_refusal(self) -> Refusal | None:
+        """Return the refusal that a further connection would get."""
+        return self._settings.limit_refusal if self.get_connection_share() >= 1 else None
 
     def _count_connections(self) -> int:
         return sum(len(worker.transports) for worker in self.list_workers())
