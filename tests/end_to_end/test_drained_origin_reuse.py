@@ -101,3 +101,20 @@ async def test_safe_origin_serves_no_channel_that_starts_again(deployment: Deplo
                 assert {record.kind for record in records} == {RecordKind.KEEPALIVE}
                 async with deployment.publish_frames("backup", "a"):
                     await wait_until(lambda: records[-1].kind == RecordKind.FRAME)
+
+
+async def test_drain_of_the_idle_backup_does_not_stop_the_channel_of_a_paused_origin(deployment: Deployment) -> None:
+    """DD2."""
+    async with deployment.publish_frames("origin", "a"):
+        await wait_until(lambda: is_served(deployment))
+        await deployment.operator.run_command("drain", "node:origin", expected_status=1)
+        os.kill(deployment.get_pid("origin"), signal.SIGSTOP)
+        while "lost_nodes" not in [
+            each["kind"] for each in (await deployment.operator.fetch_json("status"))["problems"]
+        ]:
+            await is_served(deployment)  # A child's request makes the origin a suspect.
+        await deployment.operator.run_command("drain", "node:backup")
+        os.kill(deployment.get_pid("origin"), signal.SIGCONT)
+        await asyncio.sleep(4)  # Until it has adopted the epochs of both drains.
+        async with deployment.watch_without_gaps("far-1", "a"):
+            pass

@@ -35,3 +35,17 @@ async def test_status_and_explanation_show_the_refusals_of_a_full_edge(deploymen
         assert (await fetch_refusal("news"), await fetch_refusal("radio")) == (None, None)
         await wait_until(is_refusal_shown, 30)
         await wait_until(lambda: has_status("healthy", {}), 30)
+
+
+async def test_explanation_refuses_a_channel_that_is_larger_than_those_of_the_viewers(deployment: Deployment) -> None:
+    """DD4."""
+
+    async def fetch_refusal() -> dict | None:
+        return (await deployment.operator.fetch_json("explain", "sport", "far-1"))["refusal"]
+
+    path = NETWORK.write_scenario_files(deployment) / "nodes.csv"
+    rows = zip(path.read_text().splitlines(), ["viewer_egress_mbps", "", "0.3"], strict=True)
+    path.write_text("".join(f"{row},{cell}\n" for row, cell in rows))
+    await deployment.operator.run_command("apply", path.parent)
+    async with publish_at_rate(deployment, "radio", 50), record_stream(deployment, "radio"):
+        assert "viewer_egress_mbps" in (await wait_until(fetch_refusal, 30))["message"]

@@ -12,6 +12,10 @@ class InvalidTokenError(Exception):
     """The message names the cause, and never contains the token."""
 
 
+class UnknownTokenError(InvalidTokenError):
+    """No valid credential matches the token or its signature."""
+
+
 class UnknownCredentialsError(Exception):
     """The process has had no current epoch, so it cannot tell a valid token from a revoked one."""
 

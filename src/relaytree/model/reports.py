@@ -9,7 +9,7 @@ from relaytree.model.sizing import Descriptor
 
 
 class ViewerShortage(msgspec.Struct, frozen=True):
-    """An edge's own capacity is too low for another viewer."""
+    """An edge's own capacity is too low for another viewer of a channel above `free_kbps`."""
 
     message: str
     free_kbps: float  # A channel of at most this rate still fits.

@@ -12,6 +12,7 @@ from prometheus_client.core import CounterMetricFamily, GaugeMetricFamily, Histo
 from relaytree.model.delay_histogram import DELAY_BUCKET_BOUNDS_MS, DELAY_BUCKET_COUNT
 from relaytree.model.refusal import Refusal
 from relaytree.model.reports import NodeReport
+from relaytree.node.ingest.missed_revocations import check_missed_revocation
 from relaytree.node.ingest.publishing import PublishingService
 from relaytree.node.interface import DataPlane
 from relaytree.node.requests import get_drain_reason, get_unready_reason, resolve_channel
@@ -31,7 +32,10 @@ class NodeApi:
     def __init__(self, data_plane: DataPlane, server: HttpServer, pool: WorkerPool) -> None:
         self._data_plane, self._server, self._pool = data_plane, server, pool
         self._subscriptions = subscriptions = SubscriptionService(data_plane, pool)
-        self._publishing = publishing = PublishingService(data_plane)
+        check_token = partial(
+            check_missed_revocation, data_plane.plan, subscriptions.may_lack_epochs, server.is_token_revoked
+        )
+        self._publishing = publishing = PublishingService(data_plane, check_token)
         self.predict_standby_keyframes = publishing.predict_standby_keyframes
         pool.create_protocol = self._create_protocol = partial(
             StreamProtocol, server, subscriptions.open_stream, subscriptions.raise_if_cut_off
@@ -39,9 +43,9 @@ class NodeApi:
         pool.requests.record_work = data_plane.record_deferrable_work
         self._reported_delay_counts = [0] * DELAY_BUCKET_COUNT
         frames_path, stream_path = "/v1/channels/{channel:[^/]+}/frames", "/v1/channels/{channel:[^/]+}/stream.ts"
-        server.add_route("PUT", frames_path, "publish", publishing.put_frames)
-        server.add_route("PUT", stream_path, "publish", publishing.put_transport_stream)
-        server.add_route("POST", stream_path, "publish", publishing.put_transport_stream)  # The default of ffmpeg.
+        server.add_route("PUT", frames_path, "publish", publishing.put_frames, self._raise_if_cut_off)
+        for method in ("PUT", "POST"):  # The latter is the default of ffmpeg.
+            server.add_route(method, stream_path, "publish", publishing.put_transport_stream, self._raise_if_cut_off)
         server.add_route("GET", STREAM_ROUTE, "view", self._get_stream, self._raise_if_cut_off)
         server.add_route("PATCH", "/v1/subscriptions/{id}", "view", subscriptions.patch_subscription)
         server.add_status_route(self._get_status, {"epoch": None, "channels": {}, "links": []})

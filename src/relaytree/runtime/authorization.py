@@ -4,7 +4,13 @@ import time
 from collections.abc import Callable, Mapping, Sequence
 from typing import NamedTuple
 
-from relaytree.model.credentials import Credential, InvalidTokenError, TokenRole, UnknownCredentialsError
+from relaytree.model.credentials import (
+    Credential,
+    InvalidTokenError,
+    TokenRole,
+    UnknownCredentialsError,
+    UnknownTokenError,
+)
 from relaytree.runtime.config import hash_token
 
 
@@ -25,7 +31,18 @@ class Authorizer:
         self._initial_credentials, self._get_credentials = list_initial_credentials(token_roles), get_credentials
 
     def verify_token(self, token: str) -> Permission:
-        now_s, token_hash, public_keys = time.time(), hash_token(token), []
+        return self._verify_token_at(token, time.time())
+
+    def is_token_revoked(self, token: str, time_s: float) -> bool:
+        """Return whether `token` matches no credential that is valid at the Unix time `time_s`, whatever its claims."""
+        try:
+            self._verify_token_at(token, time_s)
+        except InvalidTokenError as error:
+            return isinstance(error, UnknownTokenError)
+        return False
+
+    def _verify_token_at(self, token: str, now_s: float) -> Permission:
+        token_hash, public_keys = hash_token(token), []
         credentials = self._get_credentials()
         if credentials is None and token:
             raise UnknownCredentialsError
@@ -37,7 +54,7 @@ class Authorizer:
             elif credential.value == token_hash:
                 return Permission(credential.kind)
         if not public_keys or token.count(".") != 2:
-            raise InvalidTokenError("the token is missing or unknown")
+            raise UnknownTokenError("the token is missing or unknown")
         from relaytree.runtime.signed_tokens import verify_signed_token  # It adds 8 MiB to a node.
 
         claims = verify_signed_token(token, public_keys)

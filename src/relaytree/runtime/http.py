@@ -129,7 +129,7 @@ class HttpServer:
     ) -> None:
         self.metrics = Metrics()
         self.has_expired_certificate: Callable[[], bool] = lambda: False  # `start_for_process` sets it.
-        self._authorizer = authorizer
+        self._authorizer, self.is_token_revoked = authorizer, authorizer.is_token_revoked
         self._readiness_checks = [get_unready_reason]
         self._initial_status: dict[str, object] = {}
         self.limits = limits

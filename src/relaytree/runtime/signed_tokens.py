@@ -11,7 +11,7 @@ from cryptography.exceptions import UnsupportedAlgorithm
 from cryptography.hazmat.primitives import serialization
 from cryptography.hazmat.primitives.asymmetric import ec, ed25519, rsa
 
-from relaytree.model.credentials import InvalidTokenError
+from relaytree.model.credentials import InvalidTokenError, UnknownTokenError
 from relaytree.model.errors import InputError
 
 PublicKey = ec.EllipticCurvePublicKey | ed25519.Ed25519PublicKey | rsa.RSAPublicKey
@@ -72,4 +72,4 @@ def verify_signed_token(token: str, public_key_pems: Iterable[str]) -> Claims:
                 return claims
     except (jwt.PyJWTError, msgspec.ValidationError, UnicodeError) as error:
         raise InvalidTokenError(f"the signed token is invalid: {error}") from error
-    raise InvalidTokenError("the token is signed by no current key")
+    raise UnknownTokenError("the token is signed by no current key")

@@ -25,6 +25,7 @@ from relaytree.model.errors import InputError
 from relaytree.model.lost_epochs import EpochLoss, EpochSkip
 from relaytree.model.node_plan import NO_NODE
 from relaytree.model.plan import (
+    LINK_DTYPE,
     Plan,
     compute_pair_keys,
     compute_table_keys,
@@ -37,8 +38,17 @@ from relaytree.planning.bill import LinkPricing
 
 MIN_SHARE_INTERVAL_S = 2.0
 MAX_SHARE_CPU_FRACTION = 0.02
+_MIN_LATE_SAVE_DELAY_S = 2.0  # A `_LateSave` enlarges the next entry, so a merely slow disk must not cause one.
 
 Result = TypeVar("Result")
+
+
+class _LateSave(msgspec.Struct, frozen=True, array_like=True):
+    """`epoch` was saved `delay_s` after its proposal, and the epoch before it stayed in force meanwhile."""
+
+    epoch: int
+    delay_s: float
+    previous_links: bytes  # `Plan.links`. A replica that starts from a snapshot of `epoch` lacks them.
 
 
 class _Payload(msgspec.Struct, frozen=True, array_like=True):
@@ -46,6 +56,7 @@ class _Payload(msgspec.Struct, frozen=True, array_like=True):
     channel_shares: bytes | None  # float32 by channel; None: unchanged.
     elapsed_s: float | None = None  # Monotonic time since the previous epoch, unless the leader has restarted.
     epoch_loss: EpochLoss | None = None  # The latest that the leader knows.
+    late_save: _LateSave | None = None  # Of the previous epoch.
 
 
 class _SnapshotData(msgspec.Struct, frozen=True, array_like=True):
@@ -67,6 +78,7 @@ class BilledLog:
         self._ledger_thread = ThreadPoolExecutor(1, "ledger")
         self._charge: asyncio.Future[None] | None = None
         self._unsaved_shares: bytes | None = None
+        self._late_save: _LateSave | None = None  # Of the last applied entry.
         # The monotonic time at which the last entry was proposed. It arrives much later at a paused or cut-off replica.
         self._proposal_time_s = math.inf
 
@@ -80,7 +92,7 @@ class BilledLog:
         shares, self._unsaved_shares = self._unsaved_shares, None
         if (elapsed_s := self._log.get_last_entry_age_s()) is not None:
             elapsed_s = max(elapsed_s, time.monotonic() - self._proposal_time_s)
-        entry = _Payload(payload, shares, elapsed_s, self._replica.epoch_loss)
+        entry = _Payload(payload, shares, elapsed_s, self._replica.epoch_loss, self._late_save)
         return await self._log.propose(epoch, msgspec.msgpack.encode(entry))
 
     async def read_ledger(self, function: Callable[[Ledger, Plan], Result]) -> Result:
@@ -98,6 +110,7 @@ class BilledLog:
         self._proposal_time_s = min(self._proposal_time_s + elapsed_s, time.monotonic())
         async with self._ledger_lock:
             await self._replica.apply_entry(msgspec.structs.replace(entry, payload=payload.delta))
+            self._late_save = self._find_late_save(previous_plan)
             await self._finish_charge()
             arguments = self._ledger, entry.time_s, payload, previous_plan
             self._charge = asyncio.get_running_loop().run_in_executor(self._ledger_thread, _record_entry, *arguments)
@@ -131,6 +144,14 @@ class BilledLog:
     async def handle_leadership(self, is_leader: bool) -> None:
         self._unsaved_shares = None
         await self._replica.handle_leadership(is_leader)
+
+    def _find_late_save(self, previous_plan: Plan | None) -> _LateSave | None:
+        plan, delay_s = self._replica.saved.plan, time.monotonic() - self._proposal_time_s
+        if plan is None or previous_plan is None or plan.topology is not previous_plan.topology:
+            return None  # The prices of `previous_plan` may differ.
+        if delay_s < _MIN_LATE_SAVE_DELAY_S or not self._log.is_first_saved_in_term(plan.epoch):
+            return None
+        return _LateSave(plan.epoch, delay_s, previous_plan.links.tobytes())
 
     def _encode_ledger(self) -> asyncio.Future[bytes]:
         return asyncio.get_running_loop().run_in_executor(self._ledger_thread, self._ledger.encode)
@@ -202,6 +223,12 @@ def _check_entry_version(entry: bytes) -> None:
 
 
 def _record_entry(ledger: Ledger, time_s: float, payload: _Payload, previous_plan: Plan | None) -> None:
-    ledger.charge_until(time_s, previous_plan, payload.elapsed_s)
+    elapsed_s, late_save = payload.elapsed_s, payload.late_save
+    if late_save is not None and previous_plan is not None and late_save.epoch == previous_plan.epoch and elapsed_s:
+        links, delay_s = np.frombuffer(late_save.previous_links, LINK_DTYPE), min(late_save.delay_s, elapsed_s)
+        elapsed_s -= delay_s
+        plan_in_force = dataclasses.replace(previous_plan, epoch=late_save.epoch - 1, links=links)
+        ledger.charge_until(time_s - elapsed_s, plan_in_force, delay_s)
+    ledger.charge_until(time_s, previous_plan, elapsed_s)
     if payload.channel_shares is not None:
         ledger.channel_shares = np.frombuffer(payload.channel_shares, np.float32)

@@ -105,14 +105,30 @@ def _find_pending_failovers(plan: Plan, report: NodeReport, reports: Mapping[int
     }
 
 
-def list_unclosed_channels(plan: Plan, target: DrainTarget, reports: Mapping[int, NodeReport]) -> list[int]:
-    """Return the channels without any publisher that one at an origin of the target would start."""
-    published_channels = _collect_published_channels(reports, plan.lost_nodes)
+def _find_interrupted_channels(
+    plan: Plan, target: DrainTarget, reports: Mapping[int, NodeReport], watched_channels: Set[int]
+) -> set[int]:
+    """Return the channels in use at a drained or lost active origin outside the target. Closing would stop them."""
+    channels: set[int] = set()
+    for node in (plan.lost_nodes | plan.directives.drained_nodes) - target.nodes:
+        if plan.topology.nodes[node].role == "origin":
+            report = reports.get(node, NodeReport(node, 0, -1))
+            used_channels = {*report.published_channels, *report.stalled_channels, *watched_channels}
+            channels |= used_channels.intersection(list_active_channels(plan, DrainTarget(frozenset([node]))))
+    return channels
+
+
+def list_unclosed_channels(
+    plan: Plan, target: DrainTarget, reports: Mapping[int, NodeReport], watched_channels: Set[int]
+) -> list[int]:
+    """Return the idle channels that a publisher at an origin of the target would start."""
+    used_channels = _collect_published_channels(reports, plan.lost_nodes)
+    used_channels |= _find_interrupted_channels(plan, target, reports, watched_channels)
     closed_channels = {index for index, each in plan.origin_assignments.items() if each.is_closed}
     return [
         index
         for index, each in enumerate(plan.topology.channels)
-        if not (each.is_removed or index in published_channels or index in closed_channels)
+        if not (each.is_removed or index in used_channels or index in closed_channels)
         and target.nodes & {each.origin, each.backup_origin, plan.get_active_origin(index)}
     ]
 

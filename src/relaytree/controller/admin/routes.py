@@ -202,7 +202,7 @@ class AdminApi:
         if obstacle[0] is None:
             describe_edges = self._successor_confirmations.describe_unconfirmed_edges
             obstacle = await asyncio.to_thread(describe_edges, plan, target, arguments[0], demand), False
-        if obstacle[0] is None and (channels := drains.list_unclosed_channels(plan, target, arguments[0])):
+        if obstacle[0] is None and (channels := drains.list_unclosed_channels(plan, target, *arguments[:2])):
             try:
                 await self._replica.planning.submit_change(WorkerState.close_channels, channels)
             except OperationError as error:

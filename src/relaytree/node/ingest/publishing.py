@@ -5,12 +5,12 @@ import math
 import socket
 import struct
 import time
-from collections.abc import Awaitable, Callable
+from collections.abc import Awaitable, Callable, Coroutine
 from functools import partial
 from typing import cast, get_args
 
 import msgspec
-from aiohttp import StreamReader, web
+from aiohttp import StreamReader, hdrs, web
 
 from relaytree.model.errors import InputError
 from relaytree.model.node_plan import StaleIndexes
@@ -25,7 +25,7 @@ from relaytree.node.ingest.stream_meter import InitialDescriptors, StreamMeter
 from relaytree.node.interface import DataPlane
 from relaytree.node.requests import resolve_channel
 from relaytree.node.timing import CHECK_INTERVAL_S
-from relaytree.runtime.http import HttpError, create_json_response
+from relaytree.runtime.http import HttpError, create_json_response, read_token
 
 # MPEG-TS packets wait at most this long for the start of the next picture.
 SEGMENT_TIMEOUT_S = 0.01
@@ -36,6 +36,9 @@ MAX_RECORD_BURST_COUNT = 10_000
 _FRAME_BATCH_COUNT = 64
 _TIMER_RESOLUTION_S = 0.002
 _TCP_INFO_SEND_AGE = struct.Struct("=44xI")  # tcpi_last_data_sent, which starts when the connection is established.
+
+# Runs beside each request, with its token and the function that aborts it.
+CheckToken = Callable[[str, Callable[[HttpError], None]], Coroutine[None, None, None]]
 
 
 class Publication(Publisher):
@@ -76,11 +79,11 @@ class Publication(Publisher):
 
 
 class PublishingService:
-    def __init__(self, data_plane: DataPlane) -> None:
+    def __init__(self, data_plane: DataPlane, check_token: CheckToken) -> None:
         self.publications: dict[tuple[int, Role], Publication] = {}
         # The publishers that replace an entry of `publications` with their first frame, or when it ends.
         self._replacements: dict[tuple[int, Role], Publication] = {}
-        self._data_plane = data_plane
+        self._data_plane, self._check_token = data_plane, check_token
         self._inputs: dict[int, ChannelInput] = {}
         self._initial_descriptors = InitialDescriptors()
         self._timers: dict[int, asyncio.TimerHandle] = {}
@@ -138,6 +141,8 @@ class PublishingService:
         self._abort_replacement(channel, role, _create_replaced_error(definition.name))
         self._replacements[channel, role], replaced = publication, self.publications.get((channel, role))
         publication.first_frame_callback = partial(self._start_publication, channel, role)
+        token = read_token(request.headers.get(hdrs.AUTHORIZATION, ""), request.rel_url)
+        token_check = asyncio.create_task(self._check_token(token, publication.abort))
         try:
             async with publication.timeout:
                 # An encoder can take seconds until its first frame, and that silence would cause a takeover.
@@ -150,6 +155,7 @@ class PublishingService:
                 raise
             raise publication.error from None
         finally:
+            token_check.cancel()
             if self._replacements.get((channel, role)) is publication:
                 del self._replacements[channel, role]
             elif self.publications.get((channel, role)) is publication:

@@ -134,10 +134,12 @@ class ViewerCapacity:
         if (refusal := self._pool.get_connection_refusal()) is not None:
             has_refused = time.monotonic() < self._connection_refusal_time_s + _REFUSAL_RETENTION_S
             return ViewerShortage(refusal.message, 0.0, has_refused or recent_refusal is not None, refusal.reason)
-        if (refusal := recent_refusal or (self.find_full_reason() if self._allocations else None)) is None:
-            return None
+        refusal = recent_refusal or (self.find_full_reason() if self._allocations else None)
         declared_mbps = self._get_declared_limit_mbps() - max(self._excess_mbps, 0.0)
         free_mbps = min(declared_mbps, self._compute_network_limit_mbps()) - self.admitted_mbps
+        if refusal is None:  # A channel above the mean rate of the present viewers may still not fit.
+            message = f"viewer_egress_mbps or viewer network of {self._plan.name}: {free_mbps:.1f} Mbit/s available"
+            return None if math.isinf(free_mbps) else ViewerShortage(message, round(1000 * free_mbps, 0), False)
         if self._find_full_cpu_reason(*self._sum_loads()) or self._find_shared_refusal(0.0):
             free_mbps = 0.0
         return ViewerShortage(refusal.message, round(1000 * free_mbps, 0), recent_refusal is not None)

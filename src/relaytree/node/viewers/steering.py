@@ -26,6 +26,7 @@ _REDIRECT_DURATION_MS = 100  # Allowed for the viewer's round trips, which no ed
 _PROBE_BATCH_SIZE = 8
 # After this long without an answer, all edges of the site are probed, so that the timeouts of silent ones overlap.
 _SLOW_PROBE_DURATION_S = PROBE_TIMEOUT_S / 5
+_MAX_PROBED_TARGET_COUNT = 8
 
 # Takes an edge and a timeout. Returns the free share of that edge's viewer capacity, or None if it has failed.
 # The share of an overloaded edge is negated.
@@ -88,10 +89,16 @@ class Router:
         return random.choices(edges, [abs(shares[edge] or 0) for edge in edges])[0] if edges else None
 
     async def can_reach_source(self, channel: int) -> bool:
-        """Return whether any origin, or a node from which the site receives `channel`, answers a probe."""
+        """Return whether any origin, or a node from which the site receives `channel`, answers a probe.
+
+        An origin has no source, and probes some targets of its links instead.
+        """
         nodes = self.plan.directory.nodes
         origins = [index for index, node in enumerate(nodes) if node.role == "origin" and not node.is_removed]
-        sources = {*origins, *self.plan.get_sources(channel)}
+        if self.plan.index in origins:
+            sources = set(list(self.plan.outgoing_links)[:_MAX_PROBED_TARGET_COUNT])
+        else:
+            sources = {*origins, *self.plan.get_sources(channel)}
         probes = [asyncio.shield(self._start_probe(node)) for node in sources - {NO_NODE, self.plan.index}]
         for probe in asyncio.as_completed(probes):
             if await probe is not None:

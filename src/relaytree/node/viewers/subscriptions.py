@@ -119,8 +119,11 @@ class SubscriptionService:
                 raise
             return location
 
+    def may_lack_epochs(self) -> bool:
+        return self._pauses.has_recent_pause() or not self._data_plane.has_leader_contact()
+
     async def raise_if_cut_off(self, channel_name: str, token: str, error: HttpError) -> None:
-        """An edge that reaches no planner and no source may lack a token or a channel that the other edges know."""
+        """A node that reaches no planner and no source may lack a token or a channel that the other nodes know."""
         if not token or error.reason not in ("unauthorized", "unknown_channel"):  # A client does not retry after these.
             return
         plan = self._data_plane.plan
