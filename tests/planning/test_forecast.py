@@ -38,6 +38,19 @@ def test_end_of_one_large_event_does_not_dominate_session_duration():
     assert rates[-1, 1:].mean() == pytest.approx(3 / 900, rel=0.5)
 
 
+def test_retries_during_a_fault_do_not_shorten_the_session_duration_for_minutes():
+    forecast, channels, edges = Forecast(np.arange(1), 500), np.arange(500), np.zeros(500, int)
+    counts = np.ones(500, int)
+    for time_s in range(52):
+        new_counts = np.full(500, time_s % 2 if 10 <= time_s < 20 else 1)
+        forecast.record_changes(channels, edges, counts, new_counts)
+        counts = new_counts
+        forecast.compute_arrival_rates(counts[:, None], time_s)
+        if 10 <= time_s < 45:
+            assert forecast.session_duration_s < 60
+    assert forecast.session_duration_s > 600
+
+
 def test_edge_shares_follow_channel_counts_and_exclude_origins():
     forecast = Forecast(np.array([0, 0, 0, 1]), 2)
     forecast.record_changes(np.array([0, 1]), np.array([1, 1]), np.array([0, 0]), np.array([1, 500]))

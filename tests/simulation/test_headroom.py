@@ -99,3 +99,24 @@ def test_joins_of_a_growth_that_has_just_begun_need_no_planner():
     demand = [(0, 0, 1, 1), *((13 + channel, channel, 1, 1) for channel in range(1, 28))]
     outage = simulate_outage_during_growth(demand, edge_count=2)
     assert outage.served_join_count == outage.join_count
+
+
+def test_joins_that_come_in_batches_need_no_planner():
+    """The outage begins after a whole window without a join, and after an epoch for another change."""
+    demand = [(0, 39, 2, 1), *((0.5 + 5.2 * (channel // 4), channel, 1, 1) for channel in range(32)), (20.5, 39, 2, 0)]
+    outage = simulate_outage_during_growth(sorted(demand), edge_count=2)
+    assert outage.served_join_count == outage.join_count == 16
+
+
+def measure_final_bill(demand, duration_s):
+    channels = [Channel(f"c{index}", 0, 1000, 25, 2, 5) for index in range(200)]
+    topology = create_topology([2], [create_trunk(0, 1, capacity_mbps=10_000)], channels, {0: 10_000})
+    scenario = Scenario(topology, np.array(sorted(demand), DEMAND_DTYPE))
+    return simulate_scenario(scenario, SimulationSettings(duration_s, delay_check_count=0)).samples[-1].bill
+
+
+def test_growth_headroom_is_released_soon_after_the_last_join():
+    """The last join just precedes a full plan."""
+    demand = [(29 - 13 * channel / 80, channel, 1, 1) for channel in range(80)]
+    steady_demand = [(0, *row[1:]) for row in demand]
+    assert measure_final_bill(demand, 44) < 1.05 * measure_final_bill(steady_demand, 44)

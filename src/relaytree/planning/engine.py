@@ -385,6 +385,7 @@ class PlanningEngine:
             is_due = is_full or unserved_count > len(self.plan.refusals)
             self._is_headroom_stale |= self._relief.move_channels(planner.resolver, unserved_count, is_due, now_s)
         planner.reconciler.remove_excess_overlaps()
+        self._is_renewal_due |= planner.demand.growth.pop_release(planner.demand.session_duration_s, now_s)
         is_renewing = self._update_headroom(now_s) and self._is_renewal_due
         if is_renewing:
             self._renewed_pair_count, self._is_renewal_due = planner.demand.pair_count, False
@@ -466,6 +467,7 @@ class PlanningEngine:
         yield self._get_retirement_time_s(), Cause.REQUEST
         yield None if self._migration is None else self._migration.deadline_s, Cause.REQUEST
         yield self._surge_s, Cause.DEMAND
+        yield planner.demand.growth.get_deadline_s(), Cause.DEMAND
         yield planner.demand.viewer_edges.get_deadline_s(), Cause.DEMAND
         yield planner.drains.interruption_end_s, Cause.REQUEST
         yield planner.lost_origins.get_deadline_s(), Cause.RELEASE

@@ -1,5 +1,6 @@
 """The descriptor of a published stream does not depend on the publisher's jitter, or on one outsized frame."""
 
+import itertools
 import random
 
 import pytest
@@ -51,6 +52,23 @@ def test_frames_that_waited_for_a_paused_origin_keep_the_declared_descriptor(sta
     stream.now_s = start_s + pause_s
     stream.publish_frames(40)
     assert stream.descriptors == {DECLARED}
+
+
+@pytest.mark.parametrize(("pause_s", "speed"), [(7, 2), (8, 4), (12, 10), (20, 4)])
+def test_slow_backlog_of_a_long_stall_keeps_the_declared_descriptor(pause_s: float, speed: float) -> None:
+    stream = PeriodicStream()
+    stream.publish_frames(10)
+    delays_s = (max(pause_s - index * (1 - 1 / speed) / CHANNEL.fps, 0.0) for index in itertools.count())
+    stream.publish_frames(60, get_lateness_s=lambda: next(delays_s))
+    assert stream.descriptors == {DECLARED}
+
+
+def test_long_pause_without_a_backlog_does_not_hide_a_higher_frame_rate() -> None:
+    stream = PeriodicStream(fps=60)
+    stream.publish_frames(0.1)
+    stream.frame_index += 3600 * 60
+    stream.publish_frames(13)
+    assert stream.meter.descriptor.deviation_kbps > 0
 
 
 @pytest.mark.parametrize("pause_s", [1.8, 7.8])

@@ -18,6 +18,8 @@ _MAX_JITTER_S = 5.0
 _MAX_INITIAL_JITTER_S = 0.5
 # For this long after the first frame, or after a stall above `_MAX_JITTER_S`, any number of queued frames may come.
 _CATCH_UP_DURATION_S = 0.5
+# A busy origin or a narrow path takes longer for a backlog. So the lag above `_MAX_JITTER_S` is kept for this long.
+_EXCESS_LAG_TIMEOUT_S = 10.0
 # A stream is *paced*, like a constant-rate multiplex, if this share of its bytes arrives after the first frame of a
 # picture. Each frame is forwarded when it arrives, so its pictures are no bursts.
 _MIN_PACED_SHARE = 1 / 3
@@ -55,6 +57,7 @@ class StreamMeter:
         self._keyframe_interval_s = channel.frames_per_keyframe / channel.fps
         self._mean_picture_kbit = RATE_MARGIN * compute_declared_descriptor(channel).mean_kbps / channel.fps
         self._lag_s = _MAX_INITIAL_JITTER_S
+        self._excess_lag_s, self._excess_lag_end_s = 0.0, -math.inf
         self._arrival_time_s: float | None = None
         self._keyframe_age_s = math.inf  # In stream time.
         self._catch_up_end_s = -math.inf
@@ -142,8 +145,13 @@ class StreamMeter:
         if is_keyframe and not self.descriptor.deviation_kbps:
             # A blocked encoder drops pictures, which does not bring its keyframes closer together.
             interval_s = max(interval_s, min(self._keyframe_interval_s - self._keyframe_age_s, lag_s))
-        if lag_s - interval_s > _MAX_JITTER_S:
+        self._excess_lag_s *= now_s < self._excess_lag_end_s
+        if (excess_s := lag_s - interval_s - _MAX_JITTER_S) > 0:
             interval_s, self._catch_up_end_s = lag_s - _MAX_JITTER_S, now_s + _CATCH_UP_DURATION_S
+            self._excess_lag_s, self._excess_lag_end_s = self._excess_lag_s + excess_s, now_s + _EXCESS_LAG_TIMEOUT_S
+        elif lag_s < interval_s:
+            used_lag_s = min(interval_s - lag_s, self._excess_lag_s)
+            lag_s, self._excess_lag_s = lag_s + used_lag_s, self._excess_lag_s - used_lag_s
         if now_s < self._catch_up_end_s:
             self._lag_s = max(lag_s - interval_s, _MAX_INITIAL_JITTER_S)
         elif lag_s < interval_s:

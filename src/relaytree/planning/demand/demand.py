@@ -61,7 +61,7 @@ class Demand:
         channel_count, site_count = network.state.backup_sources.shape
         self._is_out_of_service = network.is_node_removed | [node.is_retiring for node in network.topology.nodes]
         self._forecast = Forecast(self._node_sites, channel_count)
-        self._growth = Growth()
+        self.growth = Growth()
         self.viewer_edges = ViewerEdges(network)
         self.active_events: tuple[AudienceEvent, ...] = ()
         self.site_viewers = np.zeros((channel_count, site_count), np.int32)
@@ -136,9 +136,9 @@ class Demand:
         return min((time_s for period_s in periods_s for time_s in period_s if time_s > now_s), default=np.inf)
 
     def record_growth(self, now_s: float) -> None:
-        if self._growth.is_sample_due(now_s):
+        if self.growth.is_sample_due(now_s):
             pair_counts = self._network.sum_by_site(self._forecast.edge_pair_counts)
-            self._growth.record_sample(self.site_viewers, pair_counts, now_s)
+            self.growth.record_sample(self.site_viewers, pair_counts, now_s)
 
     def forecast_arrivals(self, horizon_s: float, now_s: float) -> NDArray[np.float32]:
         """Return the argument of `iterate_join_headroom`, and write each node's `arrival_share`."""
@@ -153,7 +153,7 @@ class Demand:
         start_rates = self._forecast.compute_start_rates(self.site_viewers)
         arrivals += np.multiply(start_rates, np.float32(horizon_s), out=start_rates)
         edge_counts = sum_by_site(nodes["is_edge"] & ~self._network.is_node_removed)
-        self._growth.add_arrivals(arrivals, self.site_viewers, edge_counts, self.session_duration_s, horizon_s, now_s)
+        self.growth.add_arrivals(arrivals, self.site_viewers, edge_counts, self.session_duration_s, horizon_s, now_s)
         self.last_viewer_times_s[self.site_viewers.any(axis=0)] = now_s
         arrivals[:, self.last_viewer_times_s < now_s - SITE_IDLE_TIMEOUT_S] = -1
         arrivals[self._network.is_channel_removed | (horizon_s == 0)] = -1

@@ -6,6 +6,7 @@ Shrinkage toward channel popularity gained too little for its cost; see journal/
 """
 
 import math
+from collections import deque
 from typing import Any
 
 import numpy as np
@@ -16,6 +17,9 @@ _INITIAL_SESSION_WEIGHT = 0.02  # In weighted departures.
 # Channels with more viewers than this weigh equally in the session duration, so that one event cannot dominate it.
 _MAX_WEIGHTED_AUDIENCE = 100.0
 _HISTORY_DURATION_S = 300.0
+# The retries during a fault count as departures too. So the history takes the upper confidence bound of the recent
+# departure rate, at this many deviations, if that is below this share of its own rate.
+_RECENT_DURATION_S, _RECENT_DEVIATIONS, _MIN_RECENT_RATE_SHARE = 30.0, 4.0, 0.5
 
 
 class Forecast:
@@ -29,6 +33,7 @@ class Forecast:
         self._audiences, self._departure_counts = np.zeros(channel_count), np.zeros(channel_count)
         # Exponentially decaying sums.
         self._departure_weight = self._viewer_time_weight_s = 0.0
+        self._recent_intervals = deque[tuple[float, float, float]]()  # Each one's duration, and its terms of both sums.
 
     @property
     def session_duration_s(self) -> float:
@@ -73,5 +78,22 @@ class Forecast:
         weights = 1 / (mean_audiences + _MAX_WEIGHTED_AUDIENCE)
         retention = math.exp(-elapsed_s / _HISTORY_DURATION_S)
         viewer_time_weight_s = float(mean_audiences @ weights) * elapsed_s
-        self._departure_weight = retention * self._departure_weight + float(self._departure_counts @ weights)
+        departure_weight = float(self._departure_counts @ weights)
+        self._departure_weight = retention * self._departure_weight + departure_weight
         self._viewer_time_weight_s = retention * self._viewer_time_weight_s + viewer_time_weight_s
+        self._recent_intervals.append((elapsed_s, departure_weight, viewer_time_weight_s))
+        self._limit_departure_rate()
+
+    def _limit_departure_rate(self) -> None:
+        intervals = self._recent_intervals
+        duration_s = sum(interval[0] for interval in intervals)
+        while duration_s - intervals[0][0] >= _RECENT_DURATION_S:
+            duration_s -= intervals.popleft()[0]
+        _, departure_weight, viewer_time_weight_s = map(math.fsum, zip(*intervals, strict=True))
+        if duration_s < _RECENT_DURATION_S or viewer_time_weight_s <= 0:
+            return
+        # The square root of a Poisson count has a deviation of 0.5, and no departure weighs over 1 / this audience.
+        root_deviation = 0.5 / math.sqrt(_MAX_WEIGHTED_AUDIENCE)
+        max_rate = (math.sqrt(departure_weight) + _RECENT_DEVIATIONS * root_deviation) ** 2 / viewer_time_weight_s
+        if (max_weight := max_rate * self._viewer_time_weight_s) < _MIN_RECENT_RATE_SHARE * self._departure_weight:
+            self._departure_weight = max_weight
