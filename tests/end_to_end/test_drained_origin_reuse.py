@@ -10,7 +10,7 @@ import pytest
 from relaytree.client import Client, RequestError
 from relaytree.model.records import RecordKind
 from tests.support.operator import Deployment
-from tests.support.small_network import SmallNetwork, record_stream
+from tests.support.small_network import SmallNetwork, record_stream, restore_after_loss_of_all_disks
 from tests.support.waiting import wait_until
 
 NODES = ["origin,studio,origin,100", "backup,studio,origin,100", "far-1,far,edge,100"]
@@ -118,3 +118,13 @@ async def test_drain_of_the_idle_backup_does_not_stop_the_channel_of_a_paused_or
         await asyncio.sleep(4)  # Until it has adopted the epochs of both drains.
         async with deployment.watch_without_gaps("far-1", "a"):
             pass
+
+
+async def test_restore_of_a_drain_does_not_stop_a_channel_that_started_after_undrain(deployment, tmp_path) -> None:
+    """DC4."""
+    for arguments in (("drain", "node:origin"), ("backup", tmp_path / "backup"), ("undrain", "node:origin")):
+        await deployment.operator.run_command(*arguments)
+    async with deployment.publish_frames("origin", "a"), deployment.watch_without_gaps("far-1", "a"):
+        await restore_after_loss_of_all_disks(deployment, tmp_path / "backup")
+        await deployment.operator.run_command("drain", "node:origin", expected_status=1)
+        await asyncio.sleep(3)

@@ -105,9 +105,7 @@ def test_viewer_uses_the_idle_capacity_of_an_event_that_is_a_week_away() -> None
 
 
 @pytest.mark.parametrize("has_new_leader", [False, True])
-@pytest.mark.parametrize(
-    ("event_edge", "lost_nodes"), [(1, {1}), pytest.param(3, {3}, marks=pytest.mark.xfail(reason="CC2", strict=True))]
-)
+@pytest.mark.parametrize(("event_edge", "lost_nodes"), [(1, {1}), (3, {3})])
 def test_event_has_its_capacity_after_a_restart_of_its_edge(event_edge, lost_nodes, has_new_leader) -> None:
     trunks = [create_trunk(0, 1, capacity_mbps=1.8), create_trunk(1, 2)]
     driver = EngineDriver(create_topology([2, 1], trunks, map(create_channel, range(2))))
@@ -124,3 +122,40 @@ def test_event_has_its_capacity_after_a_restart_of_its_edge(event_edge, lost_nod
     driver.settle(10)
     driver.set_viewers([(0, event_edge)], 9, is_blocked=True)
     assert set(driver.settle().served_pairs) == {(0, event_edge)}
+
+
+@pytest.mark.parametrize("change", ["none", "leader", "price"])
+@pytest.mark.parametrize(("lost_nodes", "lost_trunks"), [([4], []), ([3], []), ([], [(1, 3), (2, 3)])])
+def test_event_keeps_its_last_path_while_its_site_is_unreachable(lost_nodes, lost_trunks, change: str) -> None:
+    """CC2. The path through site 2 is the fastest and cheapest one, but holds no channel."""
+    trunks = [create_trunk(0, 1, capacity_mbps=1.8), create_trunk(1, 3), create_trunk(3, 4)]
+    trunks += [replace(create_trunk(*sites, 0.01, capacity_mbps=0.5), delay_ms=1.0) for sites in ((0, 2), (2, 3))]
+    driver = EngineDriver(topology := create_topology([1, 1, 1, 1], trunks, map(create_channel, range(2))))
+    driver.engine.set_directives(Directives(events=(AudienceEvent("final", 0, (4,), 9, 1000, math.inf),)))
+    driver.settle()
+    driver.set_viewers([(1, 1)], 500, is_blocked=True)
+    assert not driver.settle().served_pairs
+    driver.engine.set_lost(frozenset(lost_nodes), frozenset(lost_trunks))
+    driver.settle(40)
+    for price in (0.2, 0.3):
+        if change == "leader":
+            driver = EngineDriver(driver.plan, driver.pairs)
+        elif change == "price":
+            driver.engine.set_topology(replace(topology, trunks=(*trunks[:2], create_trunk(3, 4, price), *trunks[3:])))
+        assert not driver.settle(10).served_pairs
+    driver.engine.set_lost(frozenset(), frozenset())
+    driver.settle(10)
+    driver.set_viewers([(0, 4)], 9, is_blocked=True)
+    assert set(driver.settle().served_pairs) == {(0, 4)}
+
+
+def test_event_precedes_a_waiting_viewer_when_the_only_trunk_returns() -> None:
+    driver = EngineDriver(create_topology([2], [create_trunk(0, 1, capacity_mbps=1.8)], map(create_channel, range(2))))
+    driver.engine.set_directives(Directives(events=(AudienceEvent("final", 0, (1,), 9, 0, math.inf),)))
+    driver.settle()
+    driver.set_viewers([(1, 2)], 500, is_blocked=True)
+    for lost_trunks in ([(0, 1)], []):
+        driver.engine.set_lost(frozenset(), frozenset(lost_trunks))
+        driver.settle(10)
+    driver.set_viewers([(0, 1)], 9, is_blocked=True)
+    assert set(driver.settle().served_pairs) == {(0, 1)}

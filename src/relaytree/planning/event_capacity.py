@@ -8,7 +8,6 @@ from collections.abc import Callable
 from typing import Any
 
 import numpy as np
-from msgspec.structs import replace
 from numpy.typing import NDArray
 
 from relaytree.model.directives import AudienceEvent
@@ -17,35 +16,40 @@ from relaytree.model.plan import Table
 from relaytree.model.sizing import BURST_DURATION_S
 from relaytree.planning.demand.demand import Demand
 from relaytree.planning.demand.reported_routes import remove_broken_paths
+from relaytree.planning.event_substitutes import EventSubstitutes
 from relaytree.planning.routing.router import Router
 from relaytree.planning.routing.tree_editor import TreeEditor
 from relaytree.planning.tables.network import Network
-from relaytree.planning.tables.state import ACTIVE, DRAINED, EXPECTED, PINNED, UNUSABLE, WATCHED
+from relaytree.planning.tables.state import ACTIVE, EXPECTED, PINNED, WATCHED
 
 _COPY_COUNT = 2  # A tree can branch if each trunk and egress holds this many copies of its channel.
 _QUEUE_DELAY_S = 0.1  # Assumed for the rate of a copy.
 
 
 class EventCapacity:
-    def __init__(self, network: Network, demand: Demand, editor: TreeEditor, router: Router) -> None:
+    def __init__(
+        self, network: Network, demand: Demand, editor: TreeEditor, router: Router, substitutes: EventSubstitutes
+    ) -> None:
+        self._substitutes = substitutes
         self._network, self._demand, self._editor, self._router = network, demand, editor, router
         self._events: tuple[AudienceEvent, ...] = ()  # Those that have not ended, by start time.
         self._pending_events: tuple[AudienceEvent, ...] = ()  # The same without substitute edges.
         self._served_events: tuple[AudienceEvent, ...] = ()
+        self._lost_pairs: set[tuple[int, int]] = set()  # As of the last `_serve_events`.
         self._time_s, self.is_early = 0.0, False
 
     def update_events(self, events: tuple[AudienceEvent, ...], time_s: float) -> float:
         """Flag the events that have a reservation at the Unix time `time_s`, and return the time of the next change."""
         pending_events = (event for event in events if time_s < event.end_time_s)
         self._pending_events = tuple(sorted(pending_events, key=lambda event: event.start_time_s))
-        self._events, self._time_s = tuple(map(self._add_substitute_edges, self._pending_events)), time_s
+        self._events, self._time_s = self._substitutes.add_substitute_edges(self._pending_events), time_s
         self.is_early = bool(self._events) and bool(self._select_scarce_links().any())
         return self._demand.update_events(self._events, time_s, self.is_early)
 
     def serve_after_events(self, channels: NDArray[Any], serve_channels: Callable[[], None]) -> None:
         """Serve the events, and then call `serve_channels`, which changes the routes of `channels`."""
         network, editor = self._network, self._editor
-        if (events := tuple(map(self._add_substitute_edges, self._pending_events))) != self._events:
+        if (events := self._substitutes.add_substitute_edges(self._pending_events)) != self._events:
             self._events = events
             self._demand.update_events(events, self._time_s, self.is_early)
         is_changed = self._demand.active_events != self._served_events
@@ -82,32 +86,19 @@ class EventCapacity:
         min_limits_kbps = np.ceil(records["rate_kbps"] - idle_kbps).clip(0)
         links["join_limit_kbps"][rows] = limits_kbps.clip(min_limits_kbps, old_limits_kbps)
 
-    def _add_substitute_edges(self, event: AudienceEvent) -> AudienceEvent:
-        """Add a working edge of each site whose confirmed edges are all lost, so that the site keeps its branch."""
-        nodes, edges = self._network.state.nodes, np.array(event.list_confirmed_edges(), np.intp)
-        sites, edges = nodes["site"], edges[~self._network.is_node_removed[edges]]
-        if not (is_lost := nodes["rank"][edges] == UNUSABLE).any():
-            return event
-        lost_sites = np.setdiff1d(sites[edges[is_lost]], sites[edges[~is_lost]])
-        candidates = np.flatnonzero(nodes["is_edge"] & (nodes["rank"] < DRAINED) & np.isin(sites, lost_sites))
-        substitutes = candidates[np.unique(sites[candidates], return_index=True)[1]].tolist()
-        unconfirmed_edges = tuple(edge for edge in event.unconfirmed_edges if edge not in substitutes)
-        return replace(
-            event, edges=(*dict.fromkeys((*event.edges, *substitutes)),), unconfirmed_edges=unconfirmed_edges
-        )
-
     def _serve_pending_events(self) -> None:
         self.is_early = True
         self._demand.update_events(self._events, self._time_s, is_early=True)
         self._serve_events()
 
     def _serve_events(self) -> None:
-        """After a change of the flagged events, give them capacity before other requests.
+        """After a change of the flagged events or the return of an edge, give them capacity before other requests.
 
         Confirmed edges precede unconfirmed ones, and within each kind the earliest event is first.
         """
         events, state = self._demand.active_events, self._network.state
-        if events == self._served_events:
+        old_lost_pairs, self._lost_pairs = self._lost_pairs, self._substitutes.lost_pairs
+        if events == self._served_events and old_lost_pairs <= self._lost_pairs:
             return
         old_channels = np.array([event.channel for event in self._served_events], np.int32)
         channels, self._served_events = np.array([*dict.fromkeys(each.channel for each in events)], np.int32), events

@@ -183,11 +183,22 @@ class OriginFailover:
             (self._published_channels[report.node], self._stalled_channels[report.node]) if was_current else None
         )
         self._reports[report.node] = report
+        if report.is_epoch_lost:
+            self._reopen_channels(report)
         channels = frozenset(report.published_channels), frozenset(report.stalled_channels)
         self._published_channels[report.node], self._stalled_channels[report.node] = channels
         # An acceptance that waited for a probe would miss its keyframe, so the successor must repeat it.
         self._accepted_channels[report.node] = set(filterfalse(self._has_unverified_trunks, report.accepted_handovers))
         return channels != old_channels or bool(report.final_sequences or report.accepted_handovers)
+
+    def _reopen_channels(self, report: NodeReport) -> None:
+        """A lost epoch may have let the origin of `report` start these closed channels."""
+        if changes := {
+            index: replace(each, is_closed=False)
+            for index in (*report.published_channels, *report.stalled_channels)
+            if (each := self.assignments.get(index)) is not None and each.is_closed and each.node == report.node
+        }:
+            self.assignments = self.assignments | changes
 
     def keep_active_origins(self, old_topology: Topology, topology: Topology) -> None:
         """Let a channel whose `origin` differs in `topology` stay at the old one, until it can be handed over."""

@@ -18,6 +18,7 @@ from relaytree.planning.capacity.reservations import find_short_links, restore_r
 from relaytree.planning.demand.demand import Demand
 from relaytree.planning.drained_resources import DrainedResources
 from relaytree.planning.event_capacity import EventCapacity
+from relaytree.planning.event_substitutes import EventSubstitutes
 from relaytree.planning.failures.disconnected_pairs import DisconnectedPairs, HealDemand
 from relaytree.planning.failures.heal_routes import retain_routes
 from relaytree.planning.failures.join_sources import add_idle_branches, update_join_relays
@@ -74,8 +75,9 @@ class Planner:
         self.editor = TreeEditor(self.network, self.graph, settings, strategy)
         self.resolver = CongestionResolver(self.network, self.graph, self.demand, self.editor)
         self.router = Router(self.network, self.graph, self.demand, self.editor, self.resolver)
-        self.events = EventCapacity(self.network, self.demand, self.editor, self.router)
         self._saved_state, self._encoded_state = decode_state(saved_plan.planner_state), saved_plan.planner_state
+        self._event_substitutes = EventSubstitutes(self.network, self.graph, self._saved_state.event_source_sites)
+        self.events = EventCapacity(self.network, self.demand, self.editor, self.router, self._event_substitutes)
         self.drains = DrainedResources(self.network, self.graph, saved_plan, self._saved_state.interrupted_resources)
         self._evacuated = self.drains.evacuated  # Those that the backup routes avoid.
         self.evacuation = Evacuation(self.network, self.graph, self.demand, self.editor)
@@ -107,6 +109,7 @@ class Planner:
         state.retained_nodes, state.slow_resources = self.lost_origins.node_bitmaps, self.slow_links.list_saved_rows()
         state.lanes, state.slow_retentions = self.lanes.saved_lanes, self.slow_links.saved_retentions
         state.interrupted_resources = self.drains.interrupted
+        state.event_source_sites = self._event_substitutes.saved_source_sites
         if state != self._saved_state:
             self._saved_state, self._encoded_state = state, encode_state(state)
         return self._encoded_state
@@ -144,6 +147,7 @@ class Planner:
         nodes, self._is_sizing_outdated = np.arange(len(network.state.nodes)), True
         self._is_lost = np.isin(nodes, list(lost_nodes - self.lost_origins.retained_origins)) | network.is_node_removed
         self._has_events = bool(directives.events)
+        self._event_substitutes.record_routes(directives.events)
         self._is_drained = np.isin(nodes, list(directives.drained_nodes | impaired_nodes))
         release_floors(network)
         old_trunk_ranks = self._rank_trunks()

@@ -107,3 +107,10 @@ def test_deferral_ends_if_either_stream_is_missing(is_successor_silent):
     else:
         overlay.report_input(is_flowing=False)
     assert overlay.run_until_stop() < 0.1
+
+
+@pytest.mark.xfail(reason="DF6", strict=True)
+def test_pause_after_a_slow_first_epoch_is_about_0_8_s():
+    overlay = DeferralOverlay(0.7)
+    overlay.run_until_stop()
+    assert overlay.compute_pause_s() < 1.0

@@ -94,6 +94,7 @@ class PlanningLoop:
             if report.state.node >= len(plan.topology.nodes):
                 return False
             report = restrict_report(report, report.state.node, plan.topology)
+            report.state.is_epoch_lost = skip.is_skipped(report.state.epoch)
         if not self.reports.is_next(report):
             return False
         self._store_report(report if plan is None else remove_stale_publishers(report, plan))

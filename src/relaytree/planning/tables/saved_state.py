@@ -37,6 +37,7 @@ class SavedState(msgspec.Struct, array_like=True):
     ] = []  # The rows of `LaneLayout.spare_kbps` for which the standbys were chosen.
     slow_retentions: list[SavedRetention] = []
     interrupted_resources: frozenset[int | tuple[int, int]] = frozenset()  # `DrainedResources.interrupted`.
+    event_source_sites: dict[int, dict[int, int]] = {}  # `EventSubstitutes.saved_source_sites`.
 
 
 def encode_state(state: SavedState) -> bytes:
