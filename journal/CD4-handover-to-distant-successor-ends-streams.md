@@ -6,5 +6,6 @@
 - **Fix.** From the offer on, the plan reserves 200 kbit/s on each link of the successor's trial routes that has 40 ms or more. So those connect before
   the pause, which was then 1.05 s, with no gap and no `end`.
 - **Cost.** That rate during a change of origin.
-- **Limit.** The rate has the priority of headroom, so a trunk above 95% does not get it. Routes that change after the offer can use other links.
+- **Failed.** With the priority of headroom, a trunk above 95% did not get the rate. It now precedes the failure spare of other channels.
+- **Limit.** Routes that change after the offer can use other links.
 - **Tests.** `tests/end_to_end/test_distant_successor.py`, and `test_long_links_*` in `tests/planning/test_successor_status.py`.

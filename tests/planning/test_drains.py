@@ -245,3 +245,24 @@ def test_removed_relay_whose_address_is_reused_hands_over() -> None:
     last_plan = [result.plan for result in driver.results if result.plan.topology.nodes[relay].is_retiring][-1]
     assert not find_route_senders(last_plan)[:, [relay, len(nodes)]].any()  # The successor cannot run yet.
     assert driver.plan.topology.nodes[relay].is_removed
+
+
+def stop_gateway_of_earlier_release() -> tuple[EngineDriver, int]:
+    """Return the driver after 9 s, and the gateway, which has viewers of every channel behind a full trunk."""
+    topology = create_topology([3], [create_trunk(0, 1, capacity_mbps=7)], map(create_channel, range(6)))
+    driver = EngineDriver(topology, [(channel, edge) for channel in range(6) for edge in range(1, 4)])
+    relay = min(list_senders(driver.settle()) - {0})
+    driver.engine.handle_report(NodeReport(relay, 0, driver.plan.epoch, is_draining=True, ignores_cutovers=True))
+    driver.run_for(9)
+    return driver, relay
+
+
+def test_no_cutover_relies_on_a_gateway_of_an_earlier_release() -> None:
+    driver, _ = stop_gateway_of_earlier_release()
+    assert not any(each.plan.directives.cutover_channels or len(each.plan.refusals) for each in driver.results)
+
+
+@pytest.mark.xfail(reason="DC3", strict=True)
+def test_gateway_of_an_earlier_release_is_relieved_behind_a_full_trunk() -> None:
+    driver, relay = stop_gateway_of_earlier_release()
+    assert relay not in list_senders(driver.settle(0))

@@ -7,7 +7,7 @@ from relaytree.model.directives import Directives
 from relaytree.model.origin_assignment import SuccessorStatus
 from relaytree.planning.engine import PlanningEngine
 from relaytree.planning.settings import PlannerSettings
-from tests.planning.test_origin_selection import BACKUP, BACKUP_SITE, EAST, OriginDriver, create_network
+from tests.planning.test_origin_selection import BACKUP, BACKUP_SITE, EAST, THIRD, OriginDriver, create_network
 from tests.support.planning import ORIGIN
 
 IDLE_TRUNKS = frozenset({(BACKUP_SITE, EAST)})
@@ -103,3 +103,21 @@ def test_long_links_of_a_successor_are_reserved_while_the_active_origin_misses_p
         driver.engine.set_successor_status(SuccessorStatus())
     driver.settle(0)
     assert list_backup_targets(driver) >= early_targets if is_lost else not list_backup_targets(driver)
+
+
+@pytest.mark.parametrize("capacity_mbps", [19, 26])
+def test_long_link_of_a_successor_precedes_the_headroom_of_other_channels(capacity_mbps):
+    """CD4: the channels of a third origin, with their failure spare, fill the successor's trunk."""
+    topology = create_network()
+    fields = {"delay_ms": 200.0, "capacity_mbps": capacity_mbps}
+    trunks = tuple(replace(each, **fields) if each.sites in IDLE_TRUNKS else each for each in topology.trunks)
+    other_channels = (replace(each, origin=THIRD, backup_origin=None) for each in topology.channels[1:])
+    topology = replace(topology, trunks=trunks, channels=(topology.channels[0], *other_channels))
+    driver = OriginDriver(topology, publishing_origins=(ORIGIN, BACKUP, THIRD))
+    driver.engine.set_successor_status(UNVERIFIED)
+    driver.drain_origin()
+    driver.run_handovers(4)
+    assert list_backup_targets(driver) and not driver.has_refused_pair()
+    driver.engine.set_directives(Directives())
+    driver.run_handovers()
+    assert not list_backup_targets(driver)

@@ -98,6 +98,7 @@ class PlanningEngine:
         self._lost_nodes, self._lost_trunks = saved_plan.lost_nodes, saved_plan.lost_trunks
         self._directives = saved_plan.directives
         self._draining_nodes: set[int] = set()
+        self._legacy_edges: set[int] = set()  # Those with `NodeReport.ignores_cutovers`.
         self._partitioned_nodes: frozenset[int] = frozenset()
         self._incarnations: dict[int, int] = {}
         self._floor_kbps: dict[int, dict[int, int]] = {}
@@ -152,6 +153,7 @@ class PlanningEngine:
             self._has_origin_report |= self._failover.record_report(report, self.plan)
         if self._failover.record_conflicts(report) | self._failover.record_shedding(report):
             self._invalidate_availability()
+        (self._legacy_edges.add if report.ignores_cutovers else self._legacy_edges.discard)(node)
         if report.is_draining != (node in self._draining_nodes):
             self._draining_nodes ^= {node}
             self._invalidate_availability()
@@ -578,7 +580,7 @@ class PlanningEngine:
             for source, limits_kbps in self._temporary_rates.list_live_requests().items():
                 targets = [target for target, limit_kbps in limits_kbps.items() if limit_kbps]
                 is_waiting |= source in network.state.parents[channel, targets]
-        return evacuation.move_channels(self._draining_nodes | self._retiring_edges, is_waiting)
+        return evacuation.move_channels(self._draining_nodes | self._retiring_edges, self._legacy_edges, is_waiting)
 
     def _update_availability(self, now_s: float) -> None:
         planner, directives, is_stale = self._planner, self._directives, self._is_availability_stale
@@ -702,13 +704,14 @@ class PlanningEngine:
         is_loss_unprotected = self._repair_end_s is not None and (len(self._lost_nodes) > 1 or bool(failed_trunks))
         temporary_kbps = self._temporary_rates.grant_limits(network, editor.now_s, is_loss_unprotected)
         early_kbps = self._failover.add_early_links(network)
-        resume_kbps = early_kbps + compute_resume_rates_kbps(network, planner.disconnected_pairs, editor.now_s)
+        resume_kbps = compute_resume_rates_kbps(network, planner.disconnected_pairs, editor.now_s)
         links, components_kbps, self._is_raise_waiting = issue_reservations(
             network,
             epoch,
             is_renewing,
             temporary_kbps,
             resume_kbps,
+            early_kbps,
             planner.floors.compute_floors_kbps(self._floor_kbps),
         )
         planner.events.lower_join_limits(links)

@@ -67,6 +67,7 @@ class RateInputs(NamedTuple):
     floor_kbps: Floats
     replay_kbps: Floats
     resume_kbps: Floats
+    early_kbps: Floats  # The least required rate. A trial has shown that a whole channel fits there.
     overlap_kbps: Floats
     overlap_counts: NDArray[np.intp]
     # By resource: the nodes, then the hops.
@@ -125,7 +126,7 @@ def _compute_rates(inputs: RateInputs, row: int, requests_kbps: Floats) -> _Link
     hop = inputs.resources[inputs.node_count + link.hop]
     is_usable = source.is_usable & target.is_usable & hop.is_usable
     is_joinable = source.can_send_joins & target.can_receive_joins & hop.can_send_joins
-    required_kbps = link.required_kbps * is_usable
+    required_kbps = max(link.required_kbps, inputs.early_kbps[row]) * is_usable
     # Channels that the plan does not have on the link may have grown since the sender admitted them.
     has_grown = is_usable and ledger.excess_kbps > ledger.reserved_kbps > 0
     requests_kbps[REQUIRED] = admitted_kbps = max(required_kbps, ledger.excess_kbps * has_grown)

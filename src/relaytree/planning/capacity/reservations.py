@@ -204,7 +204,12 @@ def tabulate_rates(network: Network, rates_kbps: ReportedRates) -> Floats:
 
 
 def _create_rate_inputs(
-    network: Network, is_renewing: bool, replay_kbps: ReportedRates, resume_kbps: Floats, floor_kbps: Floats
+    network: Network,
+    is_renewing: bool,
+    replay_kbps: ReportedRates,
+    resume_kbps: Floats,
+    early_kbps: Floats,
+    floor_kbps: Floats,
 ) -> RateInputs:
     state, link_count, overlaps = network.state, network.link_count, network.overlaps
     resources = np.zeros(len(state.nodes) + len(state.hops), RESOURCE_DTYPE)
@@ -220,6 +225,7 @@ def _create_rate_inputs(
         floor_kbps=floor_kbps,
         replay_kbps=tabulate_rates(network, replay_kbps),
         resume_kbps=resume_kbps,
+        early_kbps=early_kbps,
         overlap_kbps=np.asarray(np.bincount(overlaps["link"], overlaps["rate_kbps"], link_count), np.float64),
         overlap_counts=np.bincount(overlaps["link"], minlength=link_count),
         resources=resources,
@@ -236,6 +242,7 @@ def issue_reservations(
     is_renewing: bool,
     replay_kbps: ReportedRates,
     resume_kbps: Floats,
+    early_kbps: Floats,
     floor_kbps: Floats,
 ) -> tuple[Table, NDArray[np.float32], bool]:
     """Set the limits of `epoch`. Returns its links, their components, and whether a raise waits for a release.
@@ -244,7 +251,7 @@ def issue_reservations(
     `replay_kbps` has `NodeReport.replay_kbps` by source. It is never leased, so it ends when the report does.
     `floor_kbps` has each link's floor.
     """
-    inputs = _create_rate_inputs(network, is_renewing, replay_kbps, resume_kbps, floor_kbps)
+    inputs = _create_rate_inputs(network, is_renewing, replay_kbps, resume_kbps, early_kbps, floor_kbps)
     all_rows = np.arange(network.link_count)
     capacities_kbps = np.append(network.state.nodes["egress_kbps"], network.state.hops["capacity_kbps"])
     keys, positions = np.empty_like(all_rows), np.empty_like(all_rows)

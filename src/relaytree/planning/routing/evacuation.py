@@ -51,6 +51,7 @@ class Evacuation:
         self._failure_count, self._last_pass_s = 0, -math.inf  # No pass starts after the first one from this time on.
         self._cutover_channels: tuple[int, ...] = ()
         self._stopping_nodes: list[int] = []
+        self._legacy_edges: list[int] = []
         self.last_step_s = self._handover_start_s = -math.inf
 
     def restart_passes(self) -> None:
@@ -64,13 +65,14 @@ class Evacuation:
     def is_handover_running(self) -> bool:
         return self._editor.now_s < self._handover_start_s + _HANDOVER_TIMEOUT_S
 
-    def move_channels(self, stopping_nodes: Set[int], is_stream_waiting: bool) -> bool:
+    def move_channels(self, stopping_nodes: Set[int], legacy_edges: Set[int], is_stream_waiting: bool) -> bool:
         """Run a step if one is due, and return whether a channel moved.
 
         `is_stream_waiting` is whether a raise, or the repair or replay of a cutover, is outstanding.
+        `legacy_edges` have `NodeReport.ignores_cutovers`.
         """
         now_s, has_moved = self._editor.now_s, False
-        self._stopping_nodes = list(stopping_nodes)
+        self._stopping_nodes, self._legacy_edges = list(stopping_nodes), list(legacy_edges)
         if self.is_handover_running():
             if is_stream_waiting or self._end_old_branches():
                 self.deadline_s = now_s + _HANDOVER_INTERVAL_S
@@ -191,7 +193,9 @@ class Evacuation:
         """Give `channels` these partial `routes` without overlaps, if they then fit and avoid the stopping nodes."""
         network, snapshot = self._network, self._network.create_snapshot(channels)
         network.state.channels["is_live"][channels] = False
+        old_routes = network.copy_active_routes(channels)
         is_complete = self._packer.replace_trees(channels, routes)
+        is_complete &= not self._moves_legacy_edge(old_routes, network.copy_active_routes(channels))
         if is_complete and not np.isin(network.copy_active_routes(channels), self._stopping_nodes).any():
             network.state.channels["is_live"][channels] = True
             return True
@@ -210,17 +214,22 @@ class Evacuation:
 
     def _start_cutover(self, channel: int) -> bool:
         """Move `channel` off the stopping nodes without an overlap, and return whether that was possible."""
-        network = self._network
-        is_relayed = np.isin(network.copy_active_routes(channel), self._stopping_nodes).any()
+        network, old_routes = self._network, self._network.copy_active_routes(channel)
+        is_relayed = np.isin(old_routes, self._stopping_nodes).any()
         if not is_relayed or self._wait_for_overlaps(channel):
             return False
         snapshot = network.create_snapshot(np.array([channel]))
         network.state.channels["is_live"][channel] = False
-        if not self._move_channel(channel):
+        if not self._move_channel(channel) or self._moves_legacy_edge(old_routes, network.copy_active_routes(channel)):
             network.restore_snapshot(snapshot)
             return False
         network.state.channels["is_live"][channel] = True
         return True
+
+    def _moves_legacy_edge(self, old_routes: NDArray[np.uint16], routes: NDArray[np.uint16]) -> bool:
+        """Such an edge keeps its old parent until it has the new one, so a cutover would not free that capacity."""
+        is_moved = (routes != old_routes) & (routes != NO_NODE) & (old_routes != NO_NODE)
+        return bool(is_moved[..., self._legacy_edges].any())
 
     def _list_movable_channels(self) -> list[int]:
         """Return the channels with a branch on an avoided resource that the topology could do without."""
