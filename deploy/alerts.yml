@@ -30,17 +30,19 @@ groups:
         labels: {severity: ticket}
         annotations: {summary: "The leader reports {{ $labels.kind }}; see relaytree status."}
       - alert: RelaytreeRefusedPairs
-        expr: max(relaytree_planner_pairs{state="refused"}) > 0
+        expr: max(relaytree_planner_pairs{state="refused"} and on (instance) relaytree_planner_is_leader == 1) > 0
         for: 30s
         labels: {severity: page}
         annotations: {summary: "{{ $value }} (channel, edge) pairs are refused; see relaytree explain."}
       - alert: RelaytreeUnprotectedPairs
-        expr: max(relaytree_planner_pairs{state="unprotected"}) > 0.01 * max(relaytree_planner_pairs{state="watched"})
+        expr: >-
+          max(relaytree_planner_pairs{state="unprotected"} and on (instance) relaytree_planner_is_leader == 1)
+          > 0.01 * max(relaytree_planner_pairs{state="watched"} and on (instance) relaytree_planner_is_leader == 1)
         for: 10m
         labels: {severity: ticket}
         annotations: {summary: "Over 1% of pairs would lose frames if one edge failed."}
       - alert: RelaytreeLostNodesOrTrunks
-        expr: max(relaytree_planner_lost_nodes + relaytree_planner_lost_trunks) > 0
+        expr: max(relaytree_planner_lost_nodes + relaytree_planner_lost_trunks and on (instance) relaytree_planner_is_leader == 1) > 0
         for: 1m
         labels: {severity: ticket}
         annotations: {summary: "The plan avoids lost nodes or trunks; see relaytree status."}

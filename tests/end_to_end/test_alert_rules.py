@@ -23,8 +23,13 @@ def name_delay_series(bound: str) -> str:
     return f'relaytree_frame_delay_seconds_bucket{{{EDGE}, le="{bound}"}}'
 
 
+FOLLOWER_PLAN_SERIES = [
+    *(f'relaytree_planner_pairs{{{FOLLOWER}, state="{state}"}}' for state in ("refused", "unprotected")),
+    *(f"relaytree_planner_lost_{kind}{{{FOLLOWER}}}" for kind in ("nodes", "trunks")),
+]
 # The value of each gauge, and each counter's increase per sample. None is an absent series.
 HEALTHY_VALUES = {
+    **dict.fromkeys(FOLLOWER_PLAN_SERIES, 0),
     **{f"up{{{labels}}}": 1 for labels in (LEADER, FOLLOWER, EDGE)},
     **{name_problem_series(kind, labels): 0 for kind in ProblemKind for labels in (LEADER, FOLLOWER)},
     **{name_delay_series(bound): 1000 for bound in ("0.4", "0.5", "+Inf")},
@@ -55,6 +60,7 @@ CASES = {
     "all planners down": (stop_process(LEADER) | stop_process(FOLLOWER), 45, {"NoLeader"}),
     "no publisher": ({name_problem_series("no_publisher"): 1}, 180, {"NoPublisher"}),
     "outdated view of a follower": ({name_problem_series("no_publisher", FOLLOWER): 1}, 180, set()),
+    "outdated plan of a follower": (dict.fromkeys(FOLLOWER_PLAN_SERIES, 20), 660, set()),
     "frontend down": ({name_problem_series("frontend_down"): 1}, 180, {"Degraded"}),
     "pairs without video": ({name_problem_series("unserved_pairs"): 1}, 180, {"Degraded"}),
     "refusal": ({f'relaytree_planner_pairs{{{LEADER}, state="refused"}}': 1}, 60, {"RefusedPairs"}),

@@ -58,3 +58,23 @@ def test_link_to_an_unreadable_certificate_keeps_the_previous_one(certificate, t
     with patch("relaytree.runtime.https_certificate._logger") as logger:
         assert certificate.get_context() is certificate.get_context() is context
     assert [call.args[0] for call in logger.warning.call_args_list] == ["certificate_not_reloaded"]
+
+
+def test_dangling_link_keeps_the_previous_certificate(certificate, tmp_path):
+    write_certificate(path := tmp_path / "https.pem", "rsa:2048")
+    context = certificate.get_context()
+    path.unlink()
+    path.symlink_to("missing.pem")
+    assert certificate.get_context() is context
+
+
+@pytest.mark.parametrize("node_name", ["edge-1", "origin-1"])
+async def test_comment_with_pem_delimiters_stops_no_listener(certificate, tmp_path, node_name):
+    """DD1."""
+    async with serve_fake_node(FakeDataPlane(node_name), certificate=certificate) as node, asyncio.timeout(20):
+        write_certificate(path := tmp_path / "https.pem", "rsa:2048")
+        path.write_text("# -----BEGIN CERTIFICATE----- ... -----END CERTIFICATE-----\n" + path.read_text())
+        for _ in range(2):
+            async with aiohttp.ClientSession() as session, session.get(f"{node.url}/metrics", ssl=False) as response:
+                assert response.status == 200
+        assert certificate.get_loaded_pem() == path.read_bytes()

@@ -6,6 +6,10 @@ from relaytree.node.interface import DataPlane
 from relaytree.runtime.http import HttpError
 
 
+class RevokedTokenError(HttpError):
+    """An adopted epoch has revoked the token, so the answer is final even if the node is cut off."""
+
+
 def is_out_of_service(plan: NodePlan) -> bool:
     """Return whether `apply` has ended the node's service to clients. A retiring origin still has its publishers."""
     node = plan.directory.nodes[plan.index]

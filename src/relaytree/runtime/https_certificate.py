@@ -16,7 +16,9 @@ from relaytree.model.errors import InputError
 from relaytree.runtime.config import HTTPS_IDENTITY_FILE, IDENTITY_FILE
 
 _MAX_ROUND_TRIP_COUNT = 3  # Of a handshake, with a HelloRetryRequest.
-_CERTIFICATE_PATTERN = re.compile(rb"-----BEGIN (?:X509 )?CERTIFICATE-----([^-]+)-----END")
+_CERTIFICATE_PATTERN = re.compile(
+    rb"^(?:\xef\xbb\xbf)?-----BEGIN (?:X509 )?CERTIFICATE-----([^-]+)^-----END", re.MULTILINE
+)
 _SEQUENCE_TAG, _UTC_TIME_TAG = 0x30, 0x17
 
 _logger = structlog.get_logger()
@@ -57,8 +59,8 @@ class ServerCertificate:
     def _select_path(self) -> Path:
         own_path = self._directory / HTTPS_IDENTITY_FILE
         try:
-            return own_path if own_path.exists() else self._directory / IDENTITY_FILE
-        except OSError:  # A link into a private directory is an invalid file.
+            return own_path if own_path.is_symlink() or own_path.exists() else self._directory / IDENTITY_FILE
+        except OSError:  # Loading the file reports the error.
             return own_path
 
     def _load_file(self, path: Path) -> None:
@@ -73,7 +75,7 @@ class ServerCertificate:
             if path.name == HTTPS_IDENTITY_FILE:
                 _parse_expiry_time_s(content)
                 check_handshake(_MemoryHandshake(context).continue_handshake)
-        except (OSError, ValueError) as error:
+        except (OSError, ValueError, IndexError) as error:
             raise InputError(f"{path}: expected an unencrypted key and its certificate chain: {error}") from error
         self._context, self._contents["https"] = context, content
 

@@ -5,6 +5,7 @@ import time
 from collections.abc import Callable
 
 from relaytree.model.node_plan import NodePlan
+from relaytree.node.requests import RevokedTokenError
 from relaytree.node.timing import CHECK_INTERVAL_S, RECOVERY_BOUND_S
 from relaytree.runtime.http import HttpError
 
@@ -23,7 +24,9 @@ async def check_missed_revocation(
         if may_lack_epochs():
             deadline_s, was_interrupted = time.monotonic() + RECOVERY_BOUND_S, True
         if was_interrupted and plan.credentials != credentials and is_token_revoked(token, request_time_s):
-            abort_request(HttpError(401, "unauthorized", f"the token was revoked while {plan.name} was cut off"))
+            abort_request(
+                RevokedTokenError(401, "unauthorized", f"the token was revoked while {plan.name} was cut off")
+            )
             return
         if time.monotonic() >= deadline_s:
             return

@@ -1,6 +1,7 @@
 """Viewers' requests: GET frames, GET stream.ts and PATCH subscriptions."""
 
 import asyncio
+import math
 import secrets
 import time
 from collections.abc import Callable
@@ -15,8 +16,8 @@ from relaytree.model.errors import InputError
 from relaytree.model.node_plan import BACKUP_TREE, PRIMARY_TREE, StaleIndexes
 from relaytree.model.refusal import Refusal
 from relaytree.node.interface import DataPlane
-from relaytree.node.requests import get_drain_reason, is_out_of_service, resolve_channel
-from relaytree.node.timing import ADMISSION_TIMEOUT_S, MIN_RETRY_DELAY_S, RESPONSE_MARGIN_S
+from relaytree.node.requests import RevokedTokenError, get_drain_reason, is_out_of_service, resolve_channel
+from relaytree.node.timing import ADMISSION_TIMEOUT_S, MIN_RETRY_DELAY_S, RECOVERY_BOUND_S, RESPONSE_MARGIN_S
 from relaytree.node.viewers.capacity import Allocation, ViewerCapacity
 from relaytree.node.viewers.feed import ChannelFeed
 from relaytree.node.viewers.invitations import Invitations
@@ -86,6 +87,7 @@ class SubscriptionService:
         )
         self._invitations = Invitations(self.router, self._feeds, self.subscriptions)
         self._pauses = PauseDetector()
+        self._cut_off_time_s = -math.inf  # When `raise_if_cut_off` last reached no source.
         data_plane.set_viewer_load(self)
         data_plane.plan.stale_index_callbacks.append(self._discard_channels)
         data_plane.plan.directory_callbacks.append(self._end_streams_if_removed)
@@ -124,16 +126,19 @@ class SubscriptionService:
 
     async def raise_if_cut_off(self, channel_name: str, token: str, error: HttpError) -> None:
         """A node that reaches no planner and no source may lack a token or a channel that the other nodes know."""
+        if isinstance(error, RevokedTokenError):
+            return
         if not token or error.reason not in ("unauthorized", "unknown_channel"):  # A client does not retry after these.
             return
         plan = self._data_plane.plan
         if self._pauses.has_recent_pause():
             message = f"{plan.name} was paused, and the token or the channel is unknown in its epoch {plan.epoch}"
             raise HttpError(503, "unreachable", message)
-        if self._data_plane.has_leader_contact() or not plan.channel_indexes:
-            return
-        channel = plan.channel_indexes.get(channel_name, next(iter(plan.channel_indexes.values())))
-        if not await self.router.can_reach_source(channel):
+        if not self._data_plane.has_leader_contact() and plan.channel_indexes:
+            channel = plan.channel_indexes.get(channel_name, next(iter(plan.channel_indexes.values())))
+            if not await self.router.can_reach_source(channel):
+                self._cut_off_time_s = time.monotonic()
+        if time.monotonic() < self._cut_off_time_s + RECOVERY_BOUND_S:  # After a heal, the epoch takes that long.
             message = f"{plan.name} is cut off, and the token or the channel is unknown in its epoch {plan.epoch}"
             raise HttpError(503, "unreachable", message)
 
