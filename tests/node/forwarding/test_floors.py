@@ -70,3 +70,23 @@ def test_variable_channels_that_start_together_get_no_floor(monkeypatch):
     for _ in range(9):  # Until just before the first keyframes.
         overlay.network.run_for(0.1)
         assert get_floors_kbps(overlay) == {}
+
+
+@pytest.mark.xfail(reason="DE4", strict=True, raises=AssertionError)
+def test_backlog_that_precedes_the_first_viewer_gives_no_floor_for_its_whole_size(monkeypatch):
+    """The origin does not pace a channel without a subscription, so the replay buffer has 4 s in one instant."""
+    monkeypatch.setattr(floors, "_has_burst", lambda _link: True)
+    overlay = Overlay(3, [msgspec.structs.replace(CHANNEL, name=f"channel-{index}") for index in range(CHANNEL_COUNT)])
+    overlay.set_plan(ROUTES, LIMIT_KBPS)
+    network, origin = overlay.network, overlay.get_process(0)
+    network.run_for(0.5)
+    for channel in range(CHANNEL_COUNT):
+        origin.core.set_publisher_state(channel, True)
+        for index in range(80):
+            send_frame = partial(overlay.send_frame, origin, channel, False)
+            network.schedule(network.now_s + max(index / CHANNEL.fps - 4, 0), origin, send_frame)
+    network.run_for(0.2)
+    for channel in range(CHANNEL_COUNT):
+        overlay.add_viewer(2, channel)
+    network.run_for(2.0)
+    assert max(get_floors_kbps(overlay).values(), default=0) < 10 * LIMIT_KBPS  # All 4 s require 38 times.
