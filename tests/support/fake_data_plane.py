@@ -131,6 +131,9 @@ class FakeDataPlane:
         assert self.listener is not None
         return self.replay_limit
 
+    def find_expiry_time_s(self, channel: int, sequence: int) -> float | None:
+        return None
+
     def find_retained_sequences(self, channel: int) -> range:
         return range(0)
 

@@ -212,6 +212,9 @@ class DataPlane(Protocol):
     def get_replay_limit(self, channel: int) -> int:
         """Return the sequence number below which missing frames will not arrive, because they have expired."""
 
+    def find_expiry_time_s(self, channel: int, sequence: int) -> float | None:
+        """Return when frame `sequence` left the replay buffers, if that was recent and its time is known."""
+
     def find_retained_sequences(self, channel: int) -> range:
         """Return the frames below the replay limit that a resume can request, such as those of the former origin."""
 

@@ -8,6 +8,7 @@ from array import array
 from bisect import bisect_right
 from collections import deque
 from dataclasses import dataclass
+from itertools import pairwise
 from typing import NamedTuple
 from weakref import WeakValueDictionary
 
@@ -15,6 +16,7 @@ from relaytree.model.node_plan import NO_NODE
 from relaytree.model.sizing import REPLAY_DURATION_S
 from relaytree.node.interface import Buffer, ChannelListener
 from relaytree.node.links.wire import FRAME_HEADER_SIZE, FRAME_ROUTING_HEADER
+from relaytree.node.recovery.expiry_history import HISTORY_DURATION_S, ExpiryHistory
 
 STAGE_SIZE = 32  # A power of two.
 
@@ -58,6 +60,7 @@ class ChannelTable:
         self._free_slots: list[int] = []
         self._shared_receivers: WeakValueDictionary[frozenset[int], Receivers] = WeakValueDictionary()
         self._checkpoints: deque[_Checkpoint] = deque()
+        self._expired_checkpoints: deque[_Checkpoint] = deque()  # Of the last `HISTORY_DURATION_S`, and one before.
         self._buffers: list[Buffer] = []
         self._buffer_positions = array("q")
         self._last_buffer: Buffer | None = None  # If it was stored after the last checkpoint.
@@ -84,6 +87,7 @@ class ChannelTable:
         self._free_slots.append(slot)
         if len(self._free_slots) == len(self._tails) - 1:  # A node without channels has no timer to expire them.
             self._checkpoints.clear()
+            self._expired_checkpoints.clear()
             self._drop_buffers(self._end_position)
             self._last_buffer = None
 
@@ -130,12 +134,25 @@ class ChannelTable:
 
     def expire_frames(self, now_s: float) -> None:
         """Expire the frames that were known at a call at least `REPLAY_DURATION_S` ago."""
-        checkpoints = self._checkpoints
+        checkpoints, expired_checkpoints = self._checkpoints, self._expired_checkpoints
         checkpoints.append(_Checkpoint(now_s, self.last_sequences[:], self._end_position))
         self._last_buffer = None
         while checkpoints[0].time_s <= now_s - REPLAY_DURATION_S:
-            _, self.expired_sequences, end_position = checkpoints.popleft()
-            self._drop_buffers(end_position)
+            expired_checkpoints.append(checkpoints.popleft())
+            self.expired_sequences = expired_checkpoints[-1].last_sequences[:]
+            self._drop_buffers(expired_checkpoints[-1].end_position)
+        min_time_s = now_s - REPLAY_DURATION_S - HISTORY_DURATION_S
+        while len(expired_checkpoints) > 1 and expired_checkpoints[1].time_s < min_time_s:
+            expired_checkpoints.popleft()
+
+    def create_expiry_history(self, slot: int) -> ExpiryHistory:
+        """Omits the frames that preceded the slot's first checkpoint, because their age is unknown."""
+        expiries = [
+            (new.last_sequences[slot] - old.last_sequences[slot], new.time_s + REPLAY_DURATION_S)
+            for new, old in pairwise(reversed(self._expired_checkpoints))
+            if new.last_sequences[slot] > old.last_sequences[slot] > 0
+        ]
+        return ExpiryHistory(self.expired_sequences[slot] + 1, expiries)
 
     def has_advanced_since(self, slot: int, time_s: float) -> bool:
         """Return whether a checkpoint after `time_s` has a lower last sequence number than the present one."""
@@ -149,4 +166,5 @@ class ChannelTable:
 
     def _get_counter_arrays(self) -> list["array[int]"]:
         arrays = [self.watermarks, self.last_sequences, self.keyframe_sequences, self.expired_sequences]
-        return [*arrays, self._tail_sequences, *(checkpoint.last_sequences for checkpoint in self._checkpoints)]
+        checkpoints = *self._checkpoints, *self._expired_checkpoints
+        return [*arrays, self._tail_sequences, *(checkpoint.last_sequences for checkpoint in checkpoints)]

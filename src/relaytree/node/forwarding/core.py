@@ -199,6 +199,9 @@ class ForwardingCore:
     def get_replay_limit(self, channel: int) -> int:
         return self.state.channels[channel].buffer.replay_limit
 
+    def find_expiry_time_s(self, channel: int, sequence: int) -> float | None:
+        return self.state.channels[channel].buffer.select_expiry_history().find_expiry_time_s(sequence)
+
     def find_retained_sequences(self, channel: int) -> range:
         return range(*self.state.channels[channel].buffer.find_retained_range() or (0, 0))
 

@@ -30,6 +30,7 @@ from relaytree.node.links.wire import (
     UpdateDemand,
 )
 from relaytree.node.recovery import missing_frames, paced_subscriptions, replays
+from relaytree.node.recovery.expiry_history import encode_history
 from relaytree.node.recovery.ranges import OPEN_END, decode_range
 from relaytree.node.timing import (
     AVOIDANCE_DURATION_S,
@@ -394,7 +395,9 @@ class DownstreamManager:
             trial_end_s = max(trial_end_s, channel.active.trial_end_s)
         trial_ms = int(1000 * min(max(0.0, trial_end_s - now_s), RECOVERY_BOUND_S))
         slowness = channel.is_path_slow(now_s), channel.excess_delay_ms
-        node.send_to_child(link, Grant(channel.index, *fields, trial_ms, *slowness, buffer.find_retained_range()))
+        grant = Grant(channel.index, *fields, trial_ms, *slowness, buffer.find_retained_range())
+        grant.expiry_ages = encode_history(buffer.select_expiry_history(), now_s)
+        node.send_to_child(link, grant)
         downstream.grant_sequence = state.last_sequence
         frames.forward_earlier_fragments(downstream)
         if downstream.requested_ranges:

@@ -47,6 +47,7 @@ from relaytree.node.links.wire import (
     UpdateDemand,
 )
 from relaytree.node.recovery import missing_frames, replays, trials
+from relaytree.node.recovery.expiry_history import decode_history
 from relaytree.node.recovery.missed_failovers import select_first_sequence
 from relaytree.node.recovery.ranges import OPEN_END, FrameRange
 
@@ -380,6 +381,7 @@ class UpstreamManager:
             frames.receive_channel_state(upstream, grant.state)
         channel.buffer.note_keyframe(grant.keyframe_sequence)
         channel.buffer.parent_retained_range = grant.retained_range
+        channel.buffer.parent_expiry_history = decode_history(grant.expiry_ages, now_s)
         if channel.listener is None and not channel.queues:  # No stream lacks the frames before the grant.
             channel.buffer.take_new_holes()
         if previous is None or not previous.is_healthy:

@@ -41,6 +41,8 @@ ShortDuration = Annotated[int, msgspec.Meta(ge=0, le=10_000)]
 ViewerCount = Annotated[int, msgspec.Meta(ge=0, le=MAX_VIEWER_COUNT)]
 Delay = Annotated[float, msgspec.Meta(ge=0, le=1e9)]
 SequenceRange = tuple[Counter, Counter]  # The first sequence number, and the one after the last.
+# The sequence number after the expired frames, and the frame count and age in ms of each recent expiry, newest first.
+ExpiryAges = tuple[Counter, list[tuple[Counter, ShortDuration]]]
 
 
 class LinkProtocolError(Exception):
@@ -177,6 +179,7 @@ class Grant(Message, tag=8):
     is_slow: bool = False  # As in `PathNotice`.
     excess_delay_ms: Delay = 0.0  # As in `PathNotice`.
     retained_range: SequenceRange | None = None  # As in `ReplayLimit`.
+    expiry_ages: ExpiryAges | None = None  # As in `ReplayLimit`.
 
 
 class Refuse(Message, tag=9):
@@ -205,6 +208,7 @@ class ReplayLimit(Message, tag=11):
     retained_range: SequenceRange | None = None  # Frames below `first_sequence` that a resume can still request.
     # By sequence number, of the first frames of resumes. Then `first_sequence` is 0, which earlier releases ignore.
     origin_times_us: dict[Counter, int] | None = None
+    expiry_ages: ExpiryAges | None = None  # They show whether a resume was still buffered at its request.
 
 
 class Heartbeat(Message, tag=12):

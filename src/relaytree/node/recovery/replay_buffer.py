@@ -6,6 +6,7 @@ from itertools import chain
 from relaytree.node.forwarding.channel_table import ChannelTable
 from relaytree.node.interface import Buffer, read_origin_time_us
 from relaytree.node.links.wire import EXCESS_WATERMARK, FRAME_HEADER, SequenceRange
+from relaytree.node.recovery.expiry_history import ExpiryHistory
 
 
 class ReplayBuffer(Mapping[int, Buffer]):
@@ -17,6 +18,7 @@ class ReplayBuffer(Mapping[int, Buffer]):
         "_new_holes",
         "_replay_limit",
         "announced_times_us",
+        "parent_expiry_history",
         "parent_retained_range",
         "slot",
         "table",
@@ -28,6 +30,7 @@ class ReplayBuffer(Mapping[int, Buffer]):
         self._new_holes: list[range] = []
         self._replay_limit = 1
         self.parent_retained_range: SequenceRange | None = None  # Of the parent's latest `Grant` or `ReplayLimit`.
+        self.parent_expiry_history = ExpiryHistory()  # Of the same message.
         self.announced_times_us: dict[int, int] = {}  # By sequence number, from `ReplayLimit.origin_times_us`.
 
     @property
@@ -131,6 +134,12 @@ class ReplayBuffer(Mapping[int, Buffer]):
             own_start = self.find_contiguous_start(own_sequence)
             start, stop = min(start, own_start) if own_start <= stop else own_start, max(stop, own_sequence + 1)
         return (start, stop) if stop else None
+
+    def select_expiry_history(self) -> ExpiryHistory:
+        """Return the parent's until the node's own expiries have passed it."""
+        if self.parent_expiry_history.stop_sequence > self.expired_sequence:
+            return self.parent_expiry_history
+        return self.table.create_expiry_history(self.slot)
 
     def find_origin_time_us(self, sequence: int) -> int | None:
         frame = self.get(sequence)

@@ -7,6 +7,7 @@ from relaytree.node.forwarding.state import Channel, Downstream, NodeState, Outg
 from relaytree.node.interface import Buffer, read_origin_time_us
 from relaytree.node.links.wire import ReplayLimit, RequestKind
 from relaytree.node.recovery.deferred_frames import Deferral
+from relaytree.node.recovery.expiry_history import decode_history, encode_history
 from relaytree.node.recovery.ranges import FrameRange
 from relaytree.node.timing import MIN_RETRY_DELAY_S, RECOVERY_BOUND_S, SUSPICION_TIMEOUT_S
 
@@ -88,6 +89,7 @@ def announce_origin_times(node: NodeState, downstream: Downstream, sequences: Se
 def receive_replay_limit(node: NodeState, channel: Channel, message: ReplayLimit) -> None:
     if message.origin_times_us is None:
         channel.buffer.parent_retained_range = message.retained_range
+        channel.buffer.parent_expiry_history = decode_history(message.expiry_ages, node.clock())
         channel.buffer.abandon_frames_before(message.first_sequence)
         forward_replay_limit(node, channel)
         node.mark_changed(channel)
@@ -133,7 +135,9 @@ def _select_frames(node: NodeState, downstream: Downstream) -> dict[int, FrameRa
             if sequence not in requests and _is_frame_owed(downstream, sequence):
                 requests[sequence] = frame_range
     if has_expired_range:
-        node.send_to_child(downstream.link, ReplayLimit(downstream.channel.index, limit, buffer.find_retained_range()))
+        message = ReplayLimit(downstream.channel.index, limit, buffer.find_retained_range())
+        message.expiry_ages = encode_history(buffer.select_expiry_history(), node.clock())
+        node.send_to_child(downstream.link, message)
     return requests
 
 

@@ -210,7 +210,8 @@ class Admission:
             if sequence < replay_limit:
                 self._read_frame_times()
                 interval_s = self._frame_interval_s or 1 / self._definition.fps
-                expiry_time_s = now_s - CHECK_INTERVAL_S - (replay_limit - sequence) * interval_s
+                if (expiry_time_s := self._data_plane.find_expiry_time_s(self._channel, sequence)) is None:
+                    expiry_time_s = now_s - CHECK_INTERVAL_S - (replay_limit - sequence) * interval_s
                 final_sequence = self._data_plane.plan.get_assignment(self._channel).last_sequence
                 # The limit has passed it only because the new origin never had it. A higher limit shows that the new
                 # origin's first frame has expired, however late this node learned of the handover.
