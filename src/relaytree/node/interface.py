@@ -26,11 +26,22 @@ RECORD_OFFSET = 11
 
 ORIGIN_TIME = struct.Struct("!Q")
 ORIGIN_TIME_OFFSET = RECORD_OFFSET + 14
+_COUNTERS = struct.Struct("!3xQ6xQ")  # The watermark and the sequence number.
 
 
 def read_origin_time_us(frame: Buffer) -> int:
     origin_time_us: int = ORIGIN_TIME.unpack_from(frame, ORIGIN_TIME_OFFSET)[0]
     return origin_time_us
+
+
+def sum_clock_steps_us(steps_us: Mapping[int, int], last_sequence: int) -> int:
+    """Return the sum of `DataPlane.get_clock_steps_us` up to frame `last_sequence`."""
+    return sum(step_us for sequence, step_us in steps_us.items() if sequence <= last_sequence)
+
+
+def read_adjusted_time_us(frame: Buffer, steps_us: Mapping[int, int]) -> int:
+    """Return the origin time that `frame` would have without `steps_us`, for comparison with other frames."""
+    return read_origin_time_us(frame) + sum_clock_steps_us(steps_us, _COUNTERS.unpack_from(frame)[1])
 
 
 class ChannelListener(Protocol):
@@ -220,6 +231,9 @@ class DataPlane(Protocol):
 
     def get_announced_times_us(self, channel: int) -> Mapping[int, int]:
         """Return by sequence number the origin times that the parent has sent for the first frames of resumes."""
+
+    def get_clock_steps_us(self, channel: int) -> Mapping[int, int]:
+        """Return the backward steps of the origin's wall clock, by the sequence number of the next frame."""
 
     def get_handover_time_s(self, channel: int) -> float:
         """Return when the node learned that the former origin stops. The assignment must have a `last_sequence`."""

@@ -208,6 +208,9 @@ class ForwardingCore:
     def get_announced_times_us(self, channel: int) -> Mapping[int, int]:
         return self.state.channels[channel].buffer.announced_times_us
 
+    def get_clock_steps_us(self, channel: int) -> Mapping[int, int]:
+        return self.state.channels[channel].clock_steps_us
+
     def get_handover_time_s(self, channel: int) -> float:
         return self._handover_times.start_times_s[channel]
 

@@ -29,7 +29,7 @@ from relaytree.node.links.wire import (
     Subscribe,
     UpdateDemand,
 )
-from relaytree.node.recovery import missing_frames, paced_subscriptions, replays
+from relaytree.node.recovery import clock_steps, missing_frames, paced_subscriptions, replays
 from relaytree.node.recovery.expiry_history import encode_history
 from relaytree.node.recovery.ranges import OPEN_END, decode_range
 from relaytree.node.timing import (
@@ -398,6 +398,7 @@ class DownstreamManager:
         grant = Grant(channel.index, *fields, trial_ms, *slowness, buffer.find_retained_range())
         grant.expiry_ages = encode_history(buffer.select_expiry_history(), now_s)
         node.send_to_child(link, grant)
+        clock_steps.announce_steps(node, downstream)
         downstream.grant_sequence = state.last_sequence
         frames.forward_earlier_fragments(downstream)
         if downstream.requested_ranges:

@@ -37,7 +37,7 @@ from relaytree.node.links.wire import (
     encode_fragment,
     encode_frame,
 )
-from relaytree.node.recovery import paced_subscriptions, replays, spare_rates
+from relaytree.node.recovery import clock_steps, paced_subscriptions, replays, spare_rates
 from relaytree.node.recovery.paced_queue import PacingState
 from relaytree.node.recovery.stale_frames import MAX_LIVE_LATENESS_S, MIN_SILENCE_S
 from relaytree.node.timing import KEEPALIVE_INTERVAL_S, RECOVERY_BOUND_S
@@ -329,7 +329,7 @@ class Origin:
             self._node.mark_changed(channel)
         sequence = channel.buffer.last_sequence + len(pacer.frames) + 1
         wait_s = _estimate_socket_wait_s(stream, frame.source, now_s)
-        stream.wall_clock_offset_us = origin_time_us - int(now_s * 1e6)
+        self._update_clock_offset(stream, origin_time_us - int(now_s * 1e6), now_s)
         origin_time_us = max(0, origin_time_us - int(wait_s * 1e6))
         if wait_s > REPLAY_DURATION_S:  # Resuming viewers would otherwise request a replay of the whole stall.
             self._withhold_waiting_frames(stream, origin_time_us)
@@ -385,6 +385,15 @@ class Origin:
             if not _is_awaiting_child(stream, now_s):
                 delay_s = min(delay_s, pacer.compute_wait_s())
         return delay_s
+
+    def _update_clock_offset(self, stream: _Stream, offset_us: int, now_s: float) -> None:
+        """A stall between the readings of the two clocks lowers `offset_us` too, and is no step."""
+        channel, step_us = stream.channel, stream.wall_clock_offset_us - offset_us
+        is_step = step_us > clock_steps.MIN_STEP_US and stream.wall_clock_offset_us != 0
+        stream.wall_clock_offset_us = offset_us
+        if is_step and now_s >= stream.backdating_end_s:
+            sequence = channel.buffer.last_sequence + 1  # The waiting frames get the new offset too.
+            clock_steps.record_steps(self._node, channel, {sequence: channel.clock_steps_us.get(sequence, 0) + step_us})
 
     def _police_peak_rate(self, stream: _Stream, source: FrameSource, size: int, now_s: float) -> Refusal | None:
         bucket, get_envelope = stream.peak_bucket, self._node.plan.get_envelope

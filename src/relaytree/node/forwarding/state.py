@@ -337,6 +337,8 @@ class Channel:
     is_notice_due: bool = False  # The children do not know of the newest frame, because it was not sent live.
     stale_times_us: range = range(0)  # The origin times of the frames that count as stale until `stale_end_s`.
     stale_end_s: float = 0.0
+    # The latest backward steps of the origin's wall clock, by the sequence number of the first frame after each.
+    clock_steps_us: dict[int, int] = field(default_factory=dict)
     paced_sequences: range = range(0)  # The frames of the origin's latest catch-up.
     has_takeover: bool = False  # The node's present catch-up includes a retained GOP.
     own_pacing_state: PacingState = NO_PACING  # Of the frames that an origin sends, or of the latest lost upstream.

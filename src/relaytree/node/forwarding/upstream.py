@@ -46,7 +46,7 @@ from relaytree.node.links.wire import (
     Unsubscribe,
     UpdateDemand,
 )
-from relaytree.node.recovery import missing_frames, replays, trials
+from relaytree.node.recovery import clock_steps, missing_frames, replays, trials
 from relaytree.node.recovery.expiry_history import decode_history
 from relaytree.node.recovery.missed_failovers import select_first_sequence
 from relaytree.node.recovery.ranges import OPEN_END, FrameRange
@@ -133,6 +133,8 @@ class UpstreamManager:
             channel.buffer.note_sequence(message.last_sequence)
             channel.buffer.note_keyframe(message.keyframe_sequence)
             self._node.mark_changed(channel)
+        elif message.clock_steps_us is not None:
+            clock_steps.record_steps(self._node, channel, message.clock_steps_us)
         elif upstream is channel.active:
             replays.receive_replay_limit(self._node, channel, message)
 

@@ -7,14 +7,14 @@ that the receiver can forward its first bytes meanwhile.
 
 import math
 from collections import deque
-from collections.abc import Callable, Container, Sequence
+from collections.abc import Callable, Container, Mapping, Sequence
 from itertools import islice
 from typing import Protocol
 
 from relaytree.model.rate_requests import Purpose
 from relaytree.model.sizing import BURST_DURATION_S, BURST_SIZE_BYTES, Load, compute_burst_kbit
 from relaytree.model.token_bucket import TokenBucket
-from relaytree.node.interface import Buffer, read_origin_time_us
+from relaytree.node.interface import Buffer, read_adjusted_time_us
 from relaytree.node.links.wire import (
     FRAGMENT_HEADER_SIZE,
     FRAME_ROUTING_HEADER,
@@ -158,16 +158,21 @@ class Shaper:
             return 0.0
         return max(0.0, self.compute_deficit_bytes(now_s) - self.bucket.capacity) / self.bucket.rate
 
-    def measure_backlog(self) -> dict[int, tuple[int, float]]:
-        """Return by channel the bytes of the live frames in the backlog, and the seconds of origin time they span."""
+    def measure_backlog(self, clock_steps_us: Mapping[int, Mapping[int, int]]) -> dict[int, tuple[int, float]]:
+        """Return by channel the bytes of the live frames in the backlog, and the seconds of origin time they span.
+
+        `clock_steps_us` has `Channel.clock_steps_us` by channel.
+        """
         messages: dict[int, list[Buffer]] = {}
         for message in islice(self._backlog, self._is_inside_message, None):
             if message[0] in _LIVE_KINDS:
                 messages.setdefault(FRAME_ROUTING_HEADER.unpack_from(message)[1], []).append(message)
-        return {
-            channel: (sum(map(len, each)), (read_origin_time_us(each[-1]) - read_origin_time_us(each[0])) / 1e6)
-            for channel, each in messages.items()
-        }
+        backlog = {}
+        for channel, frames in messages.items():
+            steps_us = clock_steps_us.get(channel, {})
+            span_us = read_adjusted_time_us(frames[-1], steps_us) - read_adjusted_time_us(frames[0], steps_us)
+            backlog[channel] = sum(map(len, frames)), span_us / 1e6
+        return backlog
 
     def remove_backlog_frames(self, retained_channels: Container[int] = ()) -> list[Buffer]:
         """Remove the frames of the backlog, except for its first message. Return the last message of each."""

@@ -209,6 +209,7 @@ class ReplayLimit(Message, tag=11):
     # By sequence number, of the first frames of resumes. Then `first_sequence` is 0, which earlier releases ignore.
     origin_times_us: dict[Counter, int] | None = None
     expiry_ages: ExpiryAges | None = None  # They show whether a resume was still buffered at its request.
+    clock_steps_us: dict[Counter, Counter] | None = None  # `Channel.clock_steps_us`. Then `first_sequence` is 0 too.
 
 
 class Heartbeat(Message, tag=12):

@@ -129,11 +129,15 @@ def _update_request(node: NodeState, link: OutgoingLink, rates_kbps: list[float]
         node.report_callback()
 
 
+def _measure_backlog(link: OutgoingLink) -> dict[int, tuple[int, float]]:
+    return link.shaper.measure_backlog({index: each.channel.clock_steps_us for index, each in link.downstreams.items()})
+
+
 def _has_publisher_burst(link: OutgoingLink) -> bool:
     """Return whether the backlog's frames left their origins as a burst. A fault only compresses them on the way."""
     surplus_kbit = sum(
         (1 - _MAX_DELAYED_SURPLUS_SHARE) * size * KBIT_PER_BYTE - link.downstreams[index].load[0] * span_s
-        for index, (size, span_s) in link.shaper.measure_backlog().items()
+        for index, (size, span_s) in _measure_backlog(link).items()
         if index in link.downstreams
     )
     return surplus_kbit > REQUEST_MARGIN * compute_burst_kbit(link.load)
@@ -176,7 +180,7 @@ def _drop_stale_frames(node: NodeState, link: OutgoingLink, waits_for_tokens: bo
 
 def _shed_backlog(node: NodeState, link: OutgoingLink, excess_bytes: float) -> None:
     """The link gets no rate for what its channels send. The streams that lose frames get `end` instead of a gap."""
-    backlog, retained_channels = link.shaper.measure_backlog(), set(link.downstreams)
+    backlog, retained_channels = _measure_backlog(link), set(link.downstreams)
     for index in sorted(backlog.keys() & retained_channels, key=lambda index: link.downstreams[index].viewer_count):
         if excess_bytes > 0:
             excess_bytes -= backlog[index][0]

@@ -13,7 +13,8 @@ from relaytree.node.interface import (
     ORIGIN_TIME_OFFSET,
     Buffer,
     DataPlane,
-    read_origin_time_us,
+    read_adjusted_time_us,
+    sum_clock_steps_us,
 )
 from relaytree.node.timing import (
     CHECK_INTERVAL_S,
@@ -59,6 +60,7 @@ class ChannelFeed:
         self._grace_end_s = -math.inf
         self._liveness = LivenessEstimator()
         self._live_sequence = -1  # Of the newest frame or keepalive, but not of a grant.
+        self._frame_sequence = -1  # Of the newest frame.
         self._frame_deadline_s = math.inf  # When that frame exceeds the delay bound, by the wall clocks.
         self._pacing_wait_us = 0  # Added to origin times.
         self._backlog = StandingBacklogDetector()
@@ -139,8 +141,11 @@ class ChannelFeed:
         if now_s >= self._compute_stall_deadline(previous_send_time_s) and not self._end_stalled_viewers():
             return
         admission = self._admission
-        is_newest = sequence > admission.last_sequence
+        is_newest, steps_us = sequence > admission.last_sequence, self._data_plane.get_clock_steps_us(self._channel)
         if is_newest:
+            for step_sequence in steps_us:
+                if self._frame_sequence < step_sequence <= sequence:
+                    self._liveness.record_clock_step(steps_us[step_sequence] / 1e6)
             (origin_time_us,) = ORIGIN_TIME.unpack_from(frame, ORIGIN_TIME_OFFSET)
             origin_time_us += self._pacing_wait_us
             self.rate_meter.record_frame(frame, origin_time_us)
@@ -149,13 +154,14 @@ class ChannelFeed:
             is_late = wall_delay_s > self._delay_bound_s and bool(self._data_plane.check_measured_delay(self._channel))
             self._liveness.planned_delay_s = self._data_plane.get_path_delay_s(self._channel)
             self._liveness.record_frame(origin_time_us, wall_delay_s, now_s, sequence - self._live_sequence, is_late)
-            self._live_sequence = sequence
+            self._live_sequence = self._frame_sequence = sequence
             admission.last_sequence, admission.has_publisher = sequence, True
         elif (self._liveness.is_late or sequence > self._live_sequence) and any(
             sequence >= cohort.buffer.next_sequence for cohort in self._cohorts
         ):
             previous_frame = self._data_plane.get_buffered_frames(self._channel).get(sequence - 1, frame)
-            self._liveness.record_missed_frame(read_origin_time_us(frame) - read_origin_time_us(previous_frame), now_s)
+            interval_us = read_adjusted_time_us(frame, steps_us) - read_adjusted_time_us(previous_frame, steps_us)
+            self._liveness.record_missed_frame(interval_us, now_s)
         for cohort in self._cohorts:
             if is_newest and cohort.buffer.next_sequence == sequence and cohort.gap_deadline_s == math.inf:
                 cohort.buffer.next_sequence = sequence + 1
@@ -356,7 +362,9 @@ class ChannelFeed:
             return
         if last_frame is not None:
             # Frames that are reordered but on time keep the cohort live. A slow replay does not.
-            send_time_s = self._liveness.estimate_send_time(read_origin_time_us(last_frame) + self._pacing_wait_us)
+            steps_us = self._data_plane.get_clock_steps_us(self._channel)
+            time_us = read_adjusted_time_us(last_frame, steps_us) - sum_clock_steps_us(steps_us, self._frame_sequence)
+            send_time_s = self._liveness.estimate_send_time(time_us + self._pacing_wait_us)
             if now_s - send_time_s < MAX_PATH_DELAY_S:
                 cohort.gap_deadline_s = max(cohort.gap_deadline_s, self._compute_gap_deadline(send_time_s))
                 cohort.stall_deadline_s = max(cohort.stall_deadline_s, send_time_s + STALL_TIMEOUT_S)

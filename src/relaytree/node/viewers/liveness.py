@@ -81,7 +81,7 @@ class _DelayBaseline:
 
     def add_clock_step(self, step_s: float) -> None:
         self._baseline_s += step_s
-        self._previous_delay_s = max(self._previous_delay_s, self._baseline_s)
+        self._previous_delay_s += step_s
 
     def add_path_delay(self, delay_s: float) -> None:
         """Follow a change of the path's planned delay, as far as the latest frame confirms it."""
@@ -109,6 +109,7 @@ class LivenessEstimator:
         "_late_delay_s",
         "_live_clock_offset_s",
         "_live_planned_delay_s",
+        "_live_wall_offset_s",
         "_max_silence_s",
         "_origin_time_us",
         "_outage_end_s",
@@ -139,6 +140,7 @@ class LivenessEstimator:
         # The monotonic arrival time minus the origin time of the latest live frame, also of an earlier subscription.
         # Unlike a wall-clock delay, it is not changed by a step of this node's wall clock.
         self._live_clock_offset_s: float | None = None
+        self._live_wall_offset_s = 0.0  # This node's wall clock minus the origin's, as estimated at that frame.
         self._recovery_end_s = -math.inf  # In the future while no live frame has followed a silence.
         self._resynchronization_time_s: float | None = None  # None until the subscription's first frame.
 
@@ -199,9 +201,11 @@ class LivenessEstimator:
         wall_offset_s = wall_delay_s + origin_time_us / 1e6 - now_s
         if wall_offset_s > self._wall_offset_s + _MIN_CLOCK_STEP_S:
             self._baseline.add_clock_step(wall_offset_s - self._wall_offset_s)
+            self._live_wall_offset_s += wall_offset_s - self._wall_offset_s
         self._wall_offset_s = wall_offset_s
         # A longer path explains this much more delay, whatever the clocks' offset.
         added_delay_s = max(0.0, min(self.planned_delay_s, limit_s - _RECOVERY_MARGIN_S) - self._live_planned_delay_s)
+        limit_s += max(self._live_wall_offset_s, 0.0)
         is_over_bound = self._baseline.record_delay(wall_delay_s, limit_s, silence_s, added_delay_s, now_s)
         offset_s = self._baseline.estimate_clock_offset_s(self._live_planned_delay_s)
         self._path_delay_s = min(max(wall_delay_s - offset_s, 0.0), MAX_PATH_DELAY_S)
@@ -229,6 +233,7 @@ class LivenessEstimator:
             or now_s - send_time_s >= self._late_delay_s
             or (
                 now_s < self._recovery_end_s
+                and wall_delay_s >= limit_s
                 and self._exceeds_recovery_delay(wall_delay_s, clock_offset_s - added_delay_s)
             )
             or (is_over_bound and now_s < self._fault_end_s)
@@ -236,6 +241,7 @@ class LivenessEstimator:
         if not self.is_late:
             self.live_time_s, self._resynchronization_time_s = send_time_s, math.inf
             self._recovery_end_s, self._live_clock_offset_s = -math.inf, clock_offset_s
+            self._live_wall_offset_s = offset_s
             if self.planned_delay_s != self._live_planned_delay_s:
                 self._baseline.add_path_delay(self.planned_delay_s - self._live_planned_delay_s)
                 self._live_planned_delay_s = self.planned_delay_s
@@ -243,6 +249,15 @@ class LivenessEstimator:
                 self.silence_deadline_s = now_s + self._max_silence_s
             else:
                 self.timely_time_s, self.silence_deadline_s = send_time_s, math.inf
+
+    def record_clock_step(self, step_s: float) -> None:
+        """Account for a backward step of the origin's clock, before `record_frame` gets the first frame after it."""
+        self._baseline.add_clock_step(step_s)
+        self._live_wall_offset_s += step_s
+        if self._live_clock_offset_s is not None:
+            self._live_clock_offset_s += step_s
+        if self._origin_time_us is not None:
+            self._origin_time_us -= int(step_s * 1e6)
 
     def record_missed_frame(self, interval_us: int, now_s: float) -> None:
         """A negative `interval_us` after its predecessor shows that the origin's clock stepped back in the outage."""
@@ -283,6 +298,7 @@ class LivenessEstimator:
         """The origin's clock has stepped back if it advanced less than `sequence_increment` frames require.
 
         A higher frame rate has that effect too, but does not add the difference to the frame's apparent delay.
+        This finds the steps that are not announced, as behind a node of an earlier release.
         """
         if self._origin_time_us is None or self._live_clock_offset_s is None:
             return
@@ -291,13 +307,9 @@ class LivenessEstimator:
         step_s = self._frame_intervals.estimate_duration_s(sequence_increment) - interval_s
         excess_delay_s = now_s - origin_time_us / 1e6 - self._live_clock_offset_s
         if _RECOVERY_MARGIN_S < step_s < excess_delay_s + self._path_delay_s + _RECOVERY_MARGIN_S:
-            self._baseline.add_clock_step(step_s)
-            self._live_clock_offset_s += step_s
-            self._origin_time_us -= int(step_s * 1e6)
+            self.record_clock_step(step_s)
 
     def _exceeds_recovery_delay(self, wall_delay_s: float, clock_offset_s: float) -> bool:
-        if wall_delay_s < self._delay_bound_s - _CONNECTION_DELAY_S:
-            return False
         # The wall clocks may be offset, or the path may be near its bound.
         if self._live_clock_offset_s is None:
             return wall_delay_s >= MAX_PATH_DELAY_S + _RECOVERY_MARGIN_S

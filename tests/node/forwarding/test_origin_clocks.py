@@ -1,0 +1,32 @@
+"""Streams do not depend on the wall clocks of their origins."""
+
+from functools import partial
+
+import pytest
+from msgspec.structs import replace
+
+from tests.support.forwarding.overlay import DEFAULT_CHANNEL, Overlay, compute_limit_kbps
+
+CHANNEL = replace(DEFAULT_CHANNEL, fps=30, bitrate_kbps=3000, keyframe_ratio=1)
+
+
+@pytest.mark.parametrize("step_s", [0, -0.3, -0.7, -3])
+@pytest.mark.parametrize(("batch_size", "outage_duration_s"), [(1, 0.9), (3, 1.1), (3, 1.2), (5, 0.6), (5, 1.0)])
+def test_backward_step_among_lost_frames_ends_no_stream(batch_size, outage_duration_s, step_s):
+    overlay = Overlay(4, [CHANNEL])
+    overlay.set_plan([{1: (0, 0), 2: (1, 1), 3: (2, 2)}], compute_limit_kbps(CHANNEL))
+    network, origin = overlay.network, overlay.get_process(0)
+    network.run_for(0.1)
+    origin.core.set_publisher_state(0, True)
+    for index in range(300):
+        time_s = network.now_s + index // batch_size * batch_size / CHANNEL.fps
+        network.schedule(time_s, origin, partial(overlay.send_frame, origin, 0, False))
+    sink = overlay.add_viewer(3)
+    network.run_for(3)
+    network.isolate_node(1, outage_duration_s)
+    network.run_for(0.3)
+    origin.wall_clock_offset_s += step_s
+    network.run_for(4)
+    assert sink.refusal is None and sink.gaps
+    time_s, send_time_s = sink.frame_times_s[-1]
+    assert time_s > network.now_s - 0.3 and time_s - send_time_s < CHANNEL.delay_bound_ms / 1000
