@@ -22,22 +22,23 @@ found only by the links' measured lag.
 clock, and announces the latest eight to its children and after each grant.
 
 The edge's correction alone ended more streams than before, because three decisions of the senders compared origin times too: which frames are stale,
-whether a backlog is a publisher's burst, and the links' floors. They now add the steps.
+whether a backlog is a publisher's burst, and the links' floors. They now add the steps. The edge also subtracts the clocks' last estimated offset
+before it compares a delay with the bound.
 
 Ended streams in 30 simulated outages for each row, with a step of -0.7 s, on three links without spare rate or a planner:
 
 | frames in a batch, outage | no step | before | after |
 | --- | ---: | ---: | ---: |
 | 1, 0.9 s | 0 | 5 | 0 |
-| 3, 0.9 s | 8 | 10 | 14 |
+| 3, 0.9 s | 8 | 10 | 9 |
 | 3, 1.1 s | 1 | 30 | 1 |
 | 3, 1.2 s | 0 | 30 | 0 |
-| 5, 0.6 s | 0 | 0 | 6 |
-| 5, 0.9 s | 7 | 12 | 15 |
+| 5, 0.6 s | 0 | 0 | 0 |
+| 5, 0.9 s | 7 | 12 | 10 |
 | 5, 1.1 s | 2 | 24 | 1 |
 | 5, 1.2 s | 3 | 28 | 3 |
 
-The last column is the same for steps of -0.3, -1 and -3 s. Why three rows exceed the count without a step was not traced.
+The last column is the same for steps of -0.3, -1 and -3 s. Why two rows exceed the count without a step was not traced.
 
 **Test.** The tests with clock offsets or steps in `tests/planning/test_long_paths.py`, `tests/node/viewers/test_clock_steps.py` and
 `tests/node/forwarding/test_origin_clocks.py`. The last replaces an expected failure that gave only the estimator its frames, and so had no announcement.

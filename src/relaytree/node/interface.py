@@ -12,6 +12,7 @@ from typing import Protocol
 import msgspec
 
 from relaytree.model.node_plan import NodePlan, NodeUpdate
+from relaytree.model.origin_assignment import EPOCH_SHIFT
 from relaytree.model.rate_requests import Purpose
 from relaytree.model.refusal import Refusal
 from relaytree.model.reports import NodeReport
@@ -32,6 +33,12 @@ _COUNTERS = struct.Struct("!3xQ6xQ")  # The watermark and the sequence number.
 def read_origin_time_us(frame: Buffer) -> int:
     origin_time_us: int = ORIGIN_TIME.unpack_from(frame, ORIGIN_TIME_OFFSET)[0]
     return origin_time_us
+
+
+def read_origin_epoch(frame: Buffer) -> int:
+    """Return a number that rises at each change of the origin. A handover raises only the watermark."""
+    counters: tuple[int, int] = _COUNTERS.unpack_from(frame)
+    return max(counters) >> EPOCH_SHIFT
 
 
 def sum_clock_steps_us(steps_us: Mapping[int, int], last_sequence: int) -> int:

@@ -5,6 +5,9 @@ from functools import partial
 import pytest
 from msgspec.structs import replace
 
+from relaytree.model.origin_assignment import OriginAssignment
+from tests.node.forwarding.test_handovers import BACKUP, MAIN, HandoverOverlay
+from tests.node.forwarding.test_origin_changes import EDGES
 from tests.support.forwarding.overlay import DEFAULT_CHANNEL, Overlay, compute_limit_kbps
 
 CHANNEL = replace(DEFAULT_CHANNEL, fps=30, bitrate_kbps=3000, keyframe_ratio=1)
@@ -30,3 +33,21 @@ def test_backward_step_among_lost_frames_ends_no_stream(batch_size, outage_durat
     assert sink.refusal is None and sink.gaps
     time_s, send_time_s = sink.frame_times_s[-1]
     assert time_s > network.now_s - 0.3 and time_s - send_time_s < CHANNEL.delay_bound_ms / 1000
+
+
+@pytest.mark.parametrize("clock_offset_s", [0, -0.4, -0.5, -0.7, -2, 0.6])
+@pytest.mark.parametrize("is_handover", [False, True])
+def test_change_to_an_origin_with_an_offset_clock_ends_no_stream(is_handover, clock_offset_s):
+    overlay = HandoverOverlay()
+    overlay.get_process(BACKUP).wall_clock_offset_s += clock_offset_s
+    sinks = [overlay.add_viewer(edge) for edge in EDGES]
+    overlay.network.run_for(3)
+    if is_handover:
+        overlay.run_handover(0.65)
+    else:
+        overlay.network.pause_process(MAIN, 10)
+        overlay.network.run_for(0.8)
+        overlay.assign_origin(OriginAssignment(BACKUP, overlay.epoch + 1))
+    overlay.network.run_for(4)
+    assert [sink.refusal for sink in sinks] == [None] * len(sinks)
+    assert min(sink.frame_time_s for sink in sinks) > overlay.network.now_s - 0.3

@@ -14,6 +14,7 @@ from relaytree.node.interface import (
     Buffer,
     DataPlane,
     read_adjusted_time_us,
+    read_origin_epoch,
     sum_clock_steps_us,
 )
 from relaytree.node.timing import (
@@ -60,7 +61,7 @@ class ChannelFeed:
         self._grace_end_s = -math.inf
         self._liveness = LivenessEstimator()
         self._live_sequence = -1  # Of the newest frame or keepalive, but not of a grant.
-        self._frame_sequence = -1  # Of the newest frame.
+        self._frame_sequence = self._origin_epoch = -1  # Of the newest frame.
         self._frame_deadline_s = math.inf  # When that frame exceeds the delay bound, by the wall clocks.
         self._pacing_wait_us = 0  # Added to origin times.
         self._backlog = StandingBacklogDetector()
@@ -153,6 +154,9 @@ class ChannelFeed:
             self._frame_deadline_s = now_s + self._delay_bound_s - wall_delay_s
             is_late = wall_delay_s > self._delay_bound_s and bool(self._data_plane.check_measured_delay(self._channel))
             self._liveness.planned_delay_s = self._data_plane.get_path_delay_s(self._channel)
+            if (origin_epoch := read_origin_epoch(frame)) > self._origin_epoch:
+                self._origin_epoch = origin_epoch
+                self._liveness.record_origin_change(origin_time_us, now_s)
             self._liveness.record_frame(origin_time_us, wall_delay_s, now_s, sequence - self._live_sequence, is_late)
             self._live_sequence = self._frame_sequence = sequence
             admission.last_sequence, admission.has_publisher = sequence, True

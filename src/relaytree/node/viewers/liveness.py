@@ -259,6 +259,14 @@ class LivenessEstimator:
         if self._origin_time_us is not None:
             self._origin_time_us -= int(step_s * 1e6)
 
+    def record_origin_change(self, origin_time_us: int, now_s: float) -> None:
+        """Take the unplanned rise of the delay at a new origin's first frame for the offset of its clock."""
+        if self._live_clock_offset_s is not None:
+            step_s = now_s - origin_time_us / 1e6 - self._live_clock_offset_s
+            step_s -= self.planned_delay_s - self._live_planned_delay_s
+            if step_s > _RECOVERY_MARGIN_S:
+                self.record_clock_step(step_s)
+
     def record_missed_frame(self, interval_us: int, now_s: float) -> None:
         """A negative `interval_us` after its predecessor shows that the origin's clock stepped back in the outage."""
         if self._live_clock_offset_s is not None and -interval_us / 1e6 > _MIN_CLOCK_STEP_S:
