@@ -134,7 +134,7 @@ class FakeDataPlane:
     def find_expiry_time_s(self, channel: int, sequence: int) -> float | None:
         return None
 
-    def get_clock_steps_us(self, channel: int) -> Mapping[int, int]:
+    def get_clock_steps_us(self, channel: int) -> dict[int, int]:
         return {}
 
     def find_retained_sequences(self, channel: int) -> range:
