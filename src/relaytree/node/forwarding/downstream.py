@@ -396,7 +396,8 @@ class DownstreamManager:
         trial_ms = int(1000 * min(max(0.0, trial_end_s - now_s), RECOVERY_BOUND_S))
         slowness = channel.is_path_slow(now_s), channel.excess_delay_ms
         grant = Grant(channel.index, *fields, trial_ms, *slowness, buffer.find_retained_range())
-        grant.expiry_ages = encode_history(buffer.select_expiry_history(), now_s)
+        if not downstream.requested_ranges:  # Otherwise a repair's replay requires the link's tokens.
+            grant.expiry_ages = encode_history(buffer.select_expiry_history(), now_s)
         node.send_to_child(link, grant)
         clock_steps.announce_steps(node, downstream)
         downstream.grant_sequence = state.last_sequence
