@@ -3,6 +3,7 @@
 import asyncio
 import dataclasses
 from array import array
+from functools import partial
 from types import SimpleNamespace
 
 import numpy as np
@@ -55,6 +56,19 @@ async def test_planned_pair_that_stays_without_video_impairs_the_state(plan):
         (problem,) = await wait_until(lambda: monitor.evaluate_health().problems)
         task.cancel()
     assert (problem.kind, problem.state, problem.viewer_count) == ("unserved_pairs", "impaired", 5)
+
+
+def test_refusal_impairs_the_state_between_the_retries_of_its_viewer(plan, monkeypatch):
+    refusing_plan, monitor, states = (
+        dataclasses.replace(plan, refusals=np.zeros(1, plan.refusals.dtype)),
+        create_monitor(plan),
+        [],
+    )
+    for time_s, current_plan in ((0, plan), (1, refusing_plan), (5, plan), (7, plan)):
+        monkeypatch.setattr("relaytree.controller.admin.health.time", SimpleNamespace(monotonic=partial(float, time_s)))
+        monitor._replica.saved.plan = current_plan
+        states.append(monitor.evaluate_health().state)
+    assert states == ["healthy", "impaired", "impaired", "healthy"]
 
 
 def test_audience_of_a_lost_edge_without_a_report_is_unknown(plan):

@@ -36,7 +36,7 @@ def print_preview(preview: Mapping[str, Any]) -> None:
         for kind in ("refused", "unprotected")
     ]
     print_table(("", "before", "after", "change"), [(name, old, new, new - old) for name, old, new in rows])
-    if pairs := preview["ended_pairs"]:
+    if pairs := preview.get("ended_pairs"):
         print(f"\nThe change ends {preview['ended_viewer_count']} viewers of {preview['ended_pair_count']} pairs:")
         print_records(pairs[:MAX_PRINTED_PAIR_COUNT])
         if len(pairs) > MAX_PRINTED_PAIR_COUNT:

@@ -18,7 +18,7 @@ def command(
         print_json(result)
         return
     print(f"{channel} at {edge} in epoch {result['epoch']}: {result['viewer_count']} viewers")
-    if not result["has_publisher"]:
+    if not result.get("has_publisher", True):
         print(f"No video: the channel has no publisher at its origin {result['origin']}.")
     if result["is_estimate"]:
         print("The pair is not served now. The planner would answer a first viewer like this:")

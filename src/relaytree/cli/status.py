@@ -18,7 +18,7 @@ def command(
     replica_count, refusals = len(status["replicas"]), status["refused_pair_counts"]
     drained_sites = [f"site:{name}" for name in status.get("drained_sites", ())]
     rows = {
-        "state": status["state"],
+        "state": status.get("state", "unknown"),
         "leader": status["leader"],
         "quorum": f"{status['healthy_replica_count']} of {replica_count} healthy, {status['quorum_count']} required",
         "epoch": f"{status['saved_epoch']} ({status['epoch_hash']})",
@@ -27,7 +27,7 @@ def command(
         "nodes": f"{status['connected_node_count']} of {status['node_count']} connected",
         "lost": ", ".join(status["lost_nodes"] + status["lost_trunks"]) or None,
         "drained": ", ".join(drained_sites + status["drained_nodes"] + status["drained_trunks"]) or None,
-        "channels failed over": _format_counts(Counter(status["backup_origin_channels"].values())) or None,
+        "channels failed over": _format_counts(Counter(status.get("backup_origin_channels", {}).values())) or None,
         "bill per month": "{total:,.2f} (origin {origin:,.2f}, trunk {trunk:,.2f}, local {local:,.2f})".format(
             **status["bill"]
         ),
@@ -40,7 +40,7 @@ def command(
         rows["lost epochs"] = f"{loss['first_epoch']} to at least {loss['last_epoch']}, with the changes saved{start}"
     print_table(("", ""), rows.items(), has_header=False)
     print()
-    if status["problems"]:
+    if status.get("problems"):
         columns = ("state", "start_time", "viewer_count", "message")
         print_table(columns, [[problem[column] for column in columns] for problem in status["problems"]])
         print()

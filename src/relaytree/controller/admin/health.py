@@ -37,6 +37,8 @@ _AUDIENCE_RETENTION_S = 300.0
 _MAX_DEMAND_CPU_FRACTION = 0.02
 # A join or repair in progress appears in at most two samples, and a viewer that retries is absent from some.
 _UNSERVED_WINDOW_SAMPLE_COUNT, _MIN_UNSERVED_SAMPLE_COUNT = 5, 3
+# A refused viewer leaves, and the plan drops its pair until the retry. The problem stays listed for this long.
+_REFUSAL_RETENTION_S = 5.0
 
 
 class State(StrEnum):
@@ -144,6 +146,7 @@ class HealthMonitor:
         self._start_times: dict[ProblemKind, datetime] = {}
         self._audiences: dict[int, tuple[int, float]] = {}  # By channel: its viewers, and when it last had any.
         self._refused_viewer_count = 0
+        self._latest_refusals: tuple[_Finding, float] | None = None  # With the time at which it expires.
         self._unserved = UnservedPairs()
         self._unserved_viewer_counts: dict[tuple[int, int], int] = {}  # Of the pairs that no other problem explains.
 
@@ -257,6 +260,16 @@ class HealthMonitor:
         expired_names = [*self.list_expired_controllers(), *(names[node] for node in nodes)]
         yield _Finding(ProblemKind.EXPIRED_CERTIFICATES, "certificates expired, so new connections fail", expired_names)
 
+    def _inspect_refusals(self, plan: Plan) -> Iterator[_Finding]:
+        channels, now_s = plan.topology.channels, time.monotonic()
+        if len(plan.refusals):
+            names = [channels[channel].name for channel in np.flatnonzero(np.bincount(plan.refusals["channel"]))]
+            description = f"{len(plan.refusals)} pairs refused, of channels"
+            finding = _Finding(ProblemKind.REFUSED_PAIRS, description, names, self._refused_viewer_count)
+            self._latest_refusals = finding, now_s + _REFUSAL_RETENTION_S
+        if self._latest_refusals is not None and now_s < self._latest_refusals[1]:
+            yield self._latest_refusals[0]
+
     def _inspect_streams(self, plan: Plan, reports: Mapping[int, NodeReport]) -> Iterator[_Finding]:
         channels = plan.topology.channels
         audiences = {key: count for key, (count, _) in self._audiences.items() if not channels[key].is_removed}
@@ -266,9 +279,7 @@ class HealthMonitor:
             sum(audiences[each] for each in silent_channels),
         )
         yield _Finding(ProblemKind.NO_PUBLISHER, "watched channels without a publisher", names, viewer_count)
-        names = [channels[channel].name for channel in np.flatnonzero(np.bincount(plan.refusals["channel"]))]
-        description = f"{len(plan.refusals)} pairs refused, of channels"
-        yield _Finding(ProblemKind.REFUSED_PAIRS, description, names, self._refused_viewer_count)
+        yield from self._inspect_refusals(plan)
         counts = {pair: count for pair, count in self._unserved_viewer_counts.items() if pair[0] < len(channels)}
         names = list({channels[channel].name for channel, _ in counts})
         description = f"{len(counts)} pairs planned but without video, of channels"
