@@ -83,6 +83,15 @@ def test_stream_continues_if_no_epoch_completes_its_handover_and_the_successor_i
     overlay.assert_live_streams(gap_count=0)
 
 
+@pytest.mark.xfail(reason="DA3", strict=True)
+def test_slow_epoch_of_a_working_leader_causes_no_gap():
+    overlay = CancellationOverlay()
+    overlay.exchange_requests(1.3, has_leader=True)
+    overlay.complete_handover(BACKUP)
+    overlay.network.run_for(2)
+    overlay.assert_live_streams(gap_count=0)
+
+
 def test_successor_that_has_continued_refuses_the_cancellation():
     overlay = CancellationOverlay()
     overlay.draw_adoption_delay_s = lambda node: 100 if node == MAIN else 0.01
