@@ -9,7 +9,7 @@ from relaytree.node.links.wire import ReplayLimit, RequestKind
 from relaytree.node.recovery.deferred_frames import Deferral
 from relaytree.node.recovery.expiry_history import decode_history, encode_history
 from relaytree.node.recovery.ranges import FrameRange
-from relaytree.node.timing import MIN_RETRY_DELAY_S, RECOVERY_BOUND_S, SUSPICION_TIMEOUT_S
+from relaytree.node.timing import MIN_RETRY_DELAY_S, RECOVERY_BOUND_S, REPAIR_DURATION_S, SUSPICION_TIMEOUT_S
 
 MAX_RANGE_LENGTH = 4096  # Exceeds the frames of a replay buffer, and bounds the work for one request.
 # The waits of live frames add up over the hops of a path. A deferral therefore ends earlier by this multiple of the
@@ -187,5 +187,9 @@ def _queue_frame(
     if entry.priority is Purpose.LIVE and is_child_waiting and downstream.channel.index not in deferrals:
         excess_delay_s = max(0.0, downstream.notified_delay_ms / 1000 - _SHORT_PATH_DELAY_S)
         deadline_s = frame_range.deadline_s - _DEFERRAL_REDUCTION_FACTOR * excess_delay_s
+        if not entry.is_cutover:
+            # The child's timeout omits the delay of the detection and of each hop's request. The frame count does not.
+            outage_age_s = (downstream.channel.buffer.last_sequence + 1 - frame_range.first_sequence) / fps
+            deadline_s = min(deadline_s, node.clock() + REPAIR_DURATION_S - outage_age_s)
         deferrals[downstream.channel.index] = Deferral(deadline_s, entry.is_cutover)
         update_queues(node, downstream.channel)
