@@ -36,3 +36,6 @@ Simulations with verdicts after 0.7 to 1.05 s showed three more causes.
 
 Of 96 pauses, 4 ended a stream before, and 1 after. That one is the expected failure: its releases take six epochs. A variant that did not retry the parents
 directly after the third source's answer passed it too, but can delay a raised parent by a backoff. The case was not repeated on real processes.
+
+**Another failed attempt.** A release that does not wait for the refill of the paused sender's token bucket planned the last raise after 1.32 s instead of 1.46 s.
+The simulated stream still ended after 1.59 s.
