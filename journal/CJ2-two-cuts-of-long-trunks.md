@@ -4,6 +4,8 @@
 - **Symptom.** The two cheapest of a site's three 45 ms trunks were cut together. Streams ended in 6 of 8 cuts, and had frames again after 2.2 s (ORDER-7).
 - **Cause.** The probes of a detour start 0.1 s and two round trips after those of the suspected trunk. The verdicts came after about 1.25 and 1.55 s, and the
   second leaves no time for an epoch and a new link.
-- **Not tried.** Earlier probes would not suffice: in a run where a tunnel's report made both trunks lost after 1.29 s, the streams ended too.
-  The third trunk probably requires a reservation before the cuts, as in [R2](R2-cut-with-long-trunks.md).
+- **Attempts, not kept.** Behind a trunk of over 25 ms, the detour's probes started once the suspect had answered its ping. Both streams then survived
+  2 of 13 cuts on a busy host. With two round trips in a probe's timeout instead of three as well, they survived 5 of 6, at most about 0.1 s before their deadline.
+  That timeout was not tested for false verdicts on slow trunks. A full fix probably requires a link on the third trunk before the cuts, as in
+  [R2](R2-cut-with-long-trunks.md).
 - **Test.** `test_streams_survive_simultaneous_cuts_of_two_of_three_trunks` in `tests/end_to_end/test_cut_with_long_trunks.py`, as an expected failure.
