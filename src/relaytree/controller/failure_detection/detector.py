@@ -66,6 +66,13 @@ class _Case(NamedTuple):
     witness_probe: ProbeState | None  # To the suspect, along another trunk.
 
 
+class _InvestigationKey(NamedTuple):
+    """Suspects with long timeouts have a separate investigation, so that they delay no other verdict on their site."""
+
+    site: int
+    has_long_timeouts: bool
+
+
 @dataclass
 class _Investigation:
     start_time_s: float
@@ -74,6 +81,8 @@ class _Investigation:
     prober_pings: list[ProbeState]  # They end the wait for a silent prober, and make no node lost.
     extra_probes: list[ProbeState]  # From further sites. Nothing waits for them, but a success shows a live suspect.
     is_site_pinged: bool = False
+    unawaited_nodes: frozenset[int] = frozenset()  # Their pings have long timeouts, and delay no verdict.
+    returned_nodes: set[int] = field(default_factory=set)  # After another verdict, so their results are outdated.
     child_sites: dict[tuple[int, int], bool] = field(
         default_factory=dict
     )  # By (suspect, site): whether it has a child.
@@ -89,7 +98,7 @@ class _Investigation:
         return self.is_complete_without(frozenset())
 
     def is_complete_without(self, failed_suspects: Collection[int | None]) -> bool:
-        if not all(ping.is_complete for ping in self.pings.values()):
+        if not all(ping.is_complete or node in self.unawaited_nodes for node, ping in self.pings.items()):
             return False
         pings = (*self.pings.values(), *self.prober_pings)
         # A prober that answered no ping will not answer its probe either.
@@ -139,8 +148,10 @@ class FailureDetector:
         self._has_new_suspicion = False
         self._readdressed_nodes: set[int] = set()  # They listen on their old address until they restart.
         self._first_connection_deadlines_s: dict[int, float] = {}
-        self._investigations: dict[int, _Investigation] = {}
-        self._next_investigation_times_s: dict[int, float] = {}
+        self._investigations: dict[_InvestigationKey, _Investigation] = {}
+        self._next_investigation_times_s: dict[_InvestigationKey, float] = {}
+        # Pings with long timeouts that outlast their investigation, with the nodes of its verdict.
+        self._pending_site_pings: dict[ProbeState, set[int]] = {}
         self._return_pings: dict[int, ProbeState] = {}
         self._return_probes: dict[tuple[SitePair, float], ProbeState] = {}  # By trunk and timeout.
         # By (the peer's site, the prober's site): a check's first probe, and the investigation after its failure.
@@ -228,7 +239,7 @@ class FailureDetector:
             self.advance_probes(now_s)
             self.set_lost(lost_nodes, lost_trunks)
         else:
-            for probes in (self._investigations, self._return_pings, self._return_probes):
+            for probes in (self._investigations, self._pending_site_pings, self._return_pings, self._return_probes):
                 probes.clear()
             self._partitions.clear_verdicts()
             self.crash_checks.check_nodes(frozenset(), now_s)
@@ -245,7 +256,9 @@ class FailureDetector:
         self._partitions.evaluate_checks(now_s)
         for node in filter(self._router.is_connected, self.lost_nodes - self._return_pings.keys()):
             self._return_pings[node] = self._start_ping(node, now_s)
-        for site, investigation in list(self._investigations.items()):
+        self._evaluate_pending_site_pings(now_s)
+        for key, investigation in list(self._investigations.items()):
+            site = key.site
             if investigation.is_site_ping_due(now_s):
                 investigation.is_site_pinged = True
                 investigation.extra_probes = self._start_extra_probes(site, list(investigation.pings), now_s)
@@ -253,12 +266,14 @@ class FailureDetector:
                 investigation.pings |= {
                     node: self._start_ping(node, now_s) for node in filter(self._is_in_service, nodes)
                 }
+                if not key.has_long_timeouts:
+                    investigation.unawaited_nodes = frozenset(filter(self._scales.has_long_timeouts, nodes))
             self._start_detour_checks(site, investigation, now_s)
             self._start_failover_checks(investigation, now_s)
             self._evaluate_trunks(site, investigation, now_s)
             failed_suspects = self._find_failed_suspects(site, investigation, now_s)
             if investigation.is_complete_without(failed_suspects):
-                self._evaluate_nodes(self._investigations.pop(site), failed_suspects, now_s)
+                self._evaluate_nodes(self._investigations.pop(key), failed_suspects, now_s)
         self._evaluate_detour_checks(now_s)
         self._evaluate_failover_checks(now_s)
         is_scan_due = now_s >= self._next_scan_time_s
@@ -300,27 +315,38 @@ class FailureDetector:
 
     def _start_investigations(self, now_s: float) -> None:
         nodes = self._topology.nodes
-        # By the suspect's site: one reporter, or None, for each (suspect, reporter's site).
-        candidates: dict[int, dict[tuple[int, int], int | None]] = {}
+        # By the suspect's key: one reporter, or None, for each (suspect, reporter's site).
+        candidates: dict[_InvestigationKey, dict[tuple[int, int], int | None]] = {}
         for reporter, sources in self._suspicions.items():
             if self._is_available(reporter):
                 reporter_site = nodes[reporter].site
                 for source in filter(self._is_in_service, sources):
                     if (nodes[source].site, reporter_site) not in self.lost_trunks:
-                        suspects = candidates.setdefault(nodes[source].site, {})
+                        suspects = candidates.setdefault(self._get_investigation_key(source), {})
                         # A random choice, so that one unresponsive reporter cannot block a verdict.
                         if (source, reporter_site) not in suspects or self._random.random() < 0.5:
                             suspects[source, reporter_site] = reporter
         for node in filter(self._is_in_service, self._find_disconnected_nodes(now_s)):
-            suspects = candidates.setdefault(nodes[node].site, {})
+            suspects = candidates.setdefault(self._get_investigation_key(node), {})
             if len(suspects) < MAX_SUSPECTS_PER_INVESTIGATION:
                 suspects.setdefault((node, nodes[node].site), None)
-        for site, suspects in candidates.items():
-            if site not in self._investigations and now_s >= self._next_investigation_times_s.get(site, 0.0):
-                self._next_investigation_times_s[site] = now_s + INVESTIGATION_INTERVAL_S * self.timeout_scale
+        # An origin without viewers has no child to suspect it. Its whole site may be silent, so another site probes it.
+        for node in filter(self._is_in_service, self.successor_checks.list_silent_origins()):
+            suspects = candidates.setdefault(self._get_investigation_key(node), {})
+            if len(suspects) < MAX_SUSPECTS_PER_INVESTIGATION and all(source != node for source, _ in suspects):
+                suspects[node, nodes[node].site] = self._choose_remote_witness(node)
+        for key, suspects in candidates.items():
+            if key not in self._investigations and now_s >= self._next_investigation_times_s.get(key, 0.0):
+                self._next_investigation_times_s[key] = now_s + INVESTIGATION_INTERVAL_S * self.timeout_scale
                 self._start_investigation(
-                    site, [(source, reporter) for (source, _), reporter in suspects.items()], now_s
+                    key, [(source, reporter) for (source, _), reporter in suspects.items()], now_s
                 )
+
+    def _get_investigation_key(self, node: int) -> _InvestigationKey:
+        return _InvestigationKey(self._topology.nodes[node].site, self._scales.has_long_timeouts(node))
+
+    def _is_site_investigated(self, site: int) -> bool:
+        return any(key.site == site for key in self._investigations)
 
     def _find_disconnected_nodes(self, now_s: float) -> list[int]:
         router, deadlines_s = self._router, self._first_connection_deadlines_s
@@ -334,17 +360,19 @@ class FailureDetector:
             *(node for node, deadline_s in deadlines_s.items() if deadline_s <= now_s),
         ]
 
-    def _start_investigation(self, site: int, suspects: list[tuple[int, int | None]], now_s: float) -> None:
+    def _start_investigation(
+        self, key: _InvestigationKey, suspects: list[tuple[int, int | None]], now_s: float
+    ) -> None:
         cases, pings = [], {}
         for suspect, reporter in self._random.sample(suspects, min(len(suspects), MAX_SUSPECTS_PER_INVESTIGATION)):
-            prober = self._choose_witness(site, excluded_site=None) if reporter is None else reporter
+            prober = self._choose_witness(key.site, excluded_site=None) if reporter is None else reporter
             if prober is not None:
                 cases.append(self._start_case(prober, suspect, now_s))
                 pings[suspect] = self._start_ping(suspect, now_s)
         if cases:
             probers = {probe.node for case in cases for probe in case[1:] if probe is not None} - pings.keys()
             prober_pings = [self._start_ping(prober, now_s) for prober in sorted(probers)]
-            self._investigations[site] = _Investigation(now_s, pings, cases, prober_pings, [])
+            self._investigations[key] = _Investigation(now_s, pings, cases, prober_pings, [])
 
     def _start_case(self, prober: int, suspect: int, now_s: float, timeout_s: float = DATA_PROBE_TIMEOUT_S) -> _Case:
         start_probe = partial(self._start_data_probe, now_s=now_s, timeout_s=timeout_s)
@@ -352,7 +380,7 @@ class FailureDetector:
         prober_site, site = self._topology.nodes[prober].site, self._topology.nodes[suspect].site
         if prober_site == site:
             return _Case(probe, None, None)
-        other_prober, other_peer = self._choose_node(prober_site, prober), self._choose_node(site, suspect)
+        other_prober, other_peer = self._choose_second_node(prober), self._choose_second_node(suspect)
         trunk_probe = start_probe(
             prober if other_prober is None else other_prober, suspect if other_peer is None else other_peer
         )
@@ -414,14 +442,26 @@ class FailureDetector:
         failed_peers = {case.probe.peer for case in investigation.cases if case.probe.outcome == ProbeOutcome.FAILURE}
         failed_peers |= failed_suspects
         reached_nodes, closed_nodes = investigation.get_reached_nodes(), self._router.closed_nodes
-        outcomes = {node: ping.outcome for node, ping in investigation.pings.items() if node not in reached_nodes}
+        reached_nodes |= investigation.returned_nodes
+        pings = {node: ping for node, ping in investigation.pings.items() if node not in reached_nodes}
+        outcomes = {node: ping.outcome for node, ping in pings.items() if ping.is_complete}
         lost_nodes = {node for node in outcomes if node in failed_peers and outcomes[node] not in _ANSWERED_OUTCOMES}
         if lost_nodes:
             lost_nodes |= {node for node in outcomes if outcomes[node] == ProbeOutcome.NO_ANSWER}
             lost_nodes |= outcomes.keys() & closed_nodes
-            self._node_verdict_time_s = now_s
-            self._scales.record_verdict({*lost_nodes - closed_nodes}, now_s)
-            self.set_lost(self.lost_nodes | lost_nodes, self.lost_trunks)
+            self._record_lost_nodes(lost_nodes, now_s)
+            self._pending_site_pings |= {ping: lost_nodes for ping in pings.values() if not ping.is_complete}
+
+    def _evaluate_pending_site_pings(self, now_s: float) -> None:
+        for ping in [ping for ping in self._pending_site_pings if ping.is_complete]:
+            is_verdict_current = not self.lost_nodes.isdisjoint(self._pending_site_pings.pop(ping))
+            if is_verdict_current and ping.outcome == ProbeOutcome.NO_ANSWER and self._is_in_service(ping.node):
+                self._record_lost_nodes({ping.node}, now_s)
+
+    def _record_lost_nodes(self, nodes: set[int], now_s: float) -> None:
+        self._node_verdict_time_s = now_s
+        self._scales.record_verdict({*nodes - self._router.closed_nodes}, now_s)
+        self.set_lost(self.lost_nodes | nodes, self.lost_trunks)
 
     def _start_trunk_checks(self, now_s: float) -> None:
         if not self._unchecked_trunks and now_s >= self._next_check_time_s:
@@ -493,7 +533,7 @@ class FailureDetector:
             if trunk in self.lost_trunks and any(each.cases[0].probe.outcome == _SUCCESS for _, each in checks):
                 for site, investigation in checks:
                     self._evaluate_trunks(site, investigation, now_s)
-            is_decided = trunk in self.lost_trunks or trunk[0] not in self._investigations
+            is_decided = trunk in self.lost_trunks or not self._is_site_investigated(trunk[0])
             if is_decided and all(each.is_complete for _, each in checks):
                 del self._detour_checks[trunk]
 
@@ -531,7 +571,7 @@ class FailureDetector:
             if suspect is None and any(each.cases[0].probe.outcome == _SUCCESS for _, each in check.investigations):
                 for source_site, investigation in check.investigations:
                     self._evaluate_trunks(source_site, investigation, now_s)
-            is_decided = suspect is None or self._topology.nodes[suspect].site not in self._investigations
+            is_decided = suspect is None or not self._is_site_investigated(self._topology.nodes[suspect].site)
             if is_decided and all(each.is_complete for _, each in check.investigations):
                 del self._failover_checks[site]
 
@@ -548,6 +588,10 @@ class FailureDetector:
             if self._return_pings.pop(node).outcome in _ANSWERED_OUTCOMES:
                 self.lost_nodes -= {node}
                 self._scales.record_return(node, now_s)
+                for investigation in self._investigations.values():
+                    investigation.returned_nodes.add(node)
+                for ping in [ping for ping in self._pending_site_pings if ping.node == node]:
+                    del self._pending_site_pings[ping]
         for trunk, timeout_s in [key for key, probe in self._return_probes.items() if probe.is_complete]:
             if self._return_probes.pop((trunk, timeout_s)).outcome == _SUCCESS and trunk in self.lost_trunks:
                 self.lost_trunks -= {trunk, trunk[::-1]}
@@ -597,8 +641,17 @@ class FailureDetector:
         sites.insert(0 if excluded_site is None else len(sites), site)
         return next((node for node in map(self._choose_node, sites) if node is not None), None)
 
+    def _choose_second_node(self, node: int) -> int | None:
+        """Return another node of the site of `node`, unless its long timeouts would delay the verdict."""
+        other, has_long_timeouts = (
+            self._choose_node(self._topology.nodes[node].site, node),
+            self._scales.has_long_timeouts,
+        )
+        return None if other is None or (has_long_timeouts(other) and not has_long_timeouts(node)) else other
+
     def _choose_node(self, site: int, excluded_node: int | None = None) -> int | None:
         nodes = [node for node in self._site_nodes[site] if node != excluded_node and self._is_available(node)]
+        nodes = list(filterfalse(self._scales.has_long_timeouts, nodes)) or nodes
         return self._random.choice(nodes) if nodes else None
 
     def _has_frontend(self, site: int) -> bool:

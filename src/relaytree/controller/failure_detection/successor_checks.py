@@ -1,6 +1,6 @@
 """Tests the origins that stand by, and the trunks that a handover will use, because no child would suspect them.
 
-The results only delay a change of origin, and make nothing lost. Sans-I/O.
+The results delay a change of origin or start an investigation, but make nothing lost. Sans-I/O.
 """
 
 import math
@@ -23,6 +23,7 @@ class _RepeatedProbe:
         self.probe: ProbeState | None = None  # The running one.
         self.start_time_s = -math.inf
         self.is_passing: bool | None = None  # None before the first result.
+        self.has_timed_out = False  # The latest complete probe had no answer.
         self._duration_s = 0.0  # Of the latest answered probe.
 
     def update_result(self, passing_outcomes: Set[ProbeOutcome], now_s: float) -> None:
@@ -30,6 +31,7 @@ class _RepeatedProbe:
         if self.probe is None:
             return
         if self.probe.is_complete:
+            self.has_timed_out = self.probe.outcome == ProbeOutcome.NO_ANSWER
             self.is_passing, self.probe = self.probe.outcome in passing_outcomes, None
             if self.is_passing:
                 self._duration_s = now_s - self.start_time_s
@@ -60,6 +62,9 @@ class _ProbeSet(Generic[_Target]):
     def select_targets(self, is_passing: bool) -> frozenset[_Target]:
         return frozenset(target for target, each in self._probes.items() if each.is_passing == is_passing)
 
+    def list_silent_targets(self) -> list[_Target]:
+        return [target for target, each in self._probes.items() if each.has_timed_out]
+
 
 class SuccessorChecks:
     def __init__(
@@ -76,6 +81,9 @@ class SuccessorChecks:
         self._pings.advance_probes(self.origins, now_s)
         self._trunk_probes.advance_probes(trunks, now_s)
         return SuccessorStatus(self._pings.select_targets(False), self._trunk_probes.select_targets(True))
+
+    def list_silent_origins(self) -> list[int]:
+        return self._pings.list_silent_targets()
 
     def clear_results(self, now_s: float) -> None:
         self._pings.advance_probes(set(), now_s)

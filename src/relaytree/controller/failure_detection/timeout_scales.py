@@ -26,6 +26,10 @@ class TimeoutScales:
     def get_scale(self, *resources: Resource) -> float:
         return max([self.shared_scale, *(self._scales.get(resource, 1.0) for resource in resources)])
 
+    def has_long_timeouts(self, node: int) -> bool:
+        """Return whether a verdict that waits for a probe of `node` can be too late for the repair."""
+        return self.get_scale(node) > MAX_TIMELY_SCALE
+
     def record_verdict(self, resources: set[Resource], now_s: float) -> None:
         """Record the resources of one verdict that rests on a timeout."""
         self._recent_verdicts.append((now_s + QUICK_RETURN_DURATION_S * self.get_scale(*resources), resources))
