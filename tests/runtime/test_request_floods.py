@@ -4,9 +4,13 @@ import asyncio
 import contextlib
 import time
 
+import pytest
+
 from relaytree.runtime import http
 from relaytree.runtime.authorization import Authorizer
-from relaytree.runtime.http import HttpServer
+from relaytree.runtime.config import hash_token
+from relaytree.runtime.http import HttpError, HttpServer
+from tests.support.fake_data_plane import FakeDataPlane, serve_fake_node
 
 CONNECTION_COUNT = 20
 
@@ -94,3 +98,48 @@ async def test_paced_error_reaches_a_client_whose_body_is_incomplete(monkeypatch
             assert (await asyncio.wait_for(reader.read(), 5)).startswith(b"HTTP/1.1 404")
     finally:
         await server.close()
+
+
+@pytest.fixture
+def verification_duration_s(monkeypatch) -> float:
+    """Add this CPU time to each verification of a token, as signatures do."""
+    duration_s, verify_token = 0.002, Authorizer.verify_token
+
+    def verify_token_slowly(authorizer: Authorizer, token: str):
+        end_time_s = time.thread_time() + duration_s
+        while time.thread_time() < end_time_s:
+            pass
+        return verify_token(authorizer, token)
+
+    monkeypatch.setattr(Authorizer, "verify_token", verify_token_slowly)
+    return duration_s
+
+
+@pytest.mark.parametrize(("token", "status", "max_share"), [("unknown", 401, 0.55), ("view", 409, 0.25)])
+async def test_verification_of_refused_requests_is_paced(verification_duration_s, token, status, max_share) -> None:
+    """DB3."""
+
+    async def refuse_request(request):
+        raise HttpError(409, "wrong_node", "expected a request to an edge")
+
+    server, request_count = HttpServer(Authorizer({hash_token("view"): "view"}), lambda: None), 15
+    server.add_route("GET", "/frames", "view", refuse_request)
+    duration_s = await measure_flood_duration_s(server, f"/frames?token={token}", request_count, status)
+    assert CONNECTION_COUNT * request_count * verification_duration_s < max_share * duration_s
+
+
+async def test_edge_paces_stream_requests_with_an_invalid_token(verification_duration_s) -> None:
+    """DB3. The requests are not pipelined, because those would go to the routes."""
+    request_count = 15
+
+    async def repeat_request(port: int) -> None:
+        reader, writer = await asyncio.open_connection("127.0.0.1", port)
+        with contextlib.closing(writer):
+            for _ in range(request_count):
+                writer.write(b"GET /v1/channels/news/frames?token=unknown HTTP/1.1\r\nHost: node\r\n\r\n")
+                await reader.readuntil(b"HTTP/1.1 401")
+
+    async with serve_fake_node(FakeDataPlane("edge-1")) as node, asyncio.timeout(30):
+        start_time_s = time.monotonic()
+        await asyncio.gather(*(repeat_request(node.port) for _ in range(CONNECTION_COUNT)))
+        assert CONNECTION_COUNT * request_count * verification_duration_s < 0.55 * (time.monotonic() - start_time_s)

@@ -32,6 +32,7 @@ from relaytree.runtime.tls_listener import TlsListener
 Handler = Callable[[web.Request], Awaitable[web.StreamResponse]]
 
 PERMISSION_KEY = web.RequestKey("permission", Permission)  # Set on each request to a route that has a role.
+_VERIFICATION_DURATION_KEY = web.RequestKey("verification_duration_s", float)  # The CPU time of `authorize_token`.
 _BODY_TIMEOUT_KEY = web.AppKey("body_timeout_s", float)
 MAX_INTEGER_PARAMETER = (1 << 64) - 1
 # Descriptors that HTTP connections leave free for overlay links, control connections and files.
@@ -45,6 +46,7 @@ _SHUTDOWN_TIMEOUT_S = 0.25
 _LINGERING_TIME_S = 1.0
 # Requests without a valid token get this share of the time, which is above their rate limit at this estimated cost.
 _MAX_ANONYMOUS_SHARE, _REQUEST_DURATION_S = 0.5, 0.0002
+_MAX_VIEW_ERROR_SHARE = 0.2  # For failed requests with a valid `view` token, which every viewer has.
 _PACING_TIMEOUT_S = 4.0  # After this wait a request is answered, and its connection is closed to free it.
 _MAX_METRICS_SHARE = 0.1  # For rendering. Beyond it, a request gets the previous text.
 # Any page may read a viewer's response: the credential is a token that the page supplies, never a cookie.
@@ -88,6 +90,10 @@ class HttpError(Exception):
     def __init__(self, status: int, reason: str, message: str) -> None:
         super().__init__(f"HTTP {status} {reason}: {message}")
         self.status, self.reason, self.message = status, reason, message
+
+
+class UnauthenticatedError(HttpError):
+    """The answer 401 or 429 to a request without a valid token."""
 
 
 HANDLER_ERRORS = (HttpError, InputError, OperationError)
@@ -138,6 +144,8 @@ class HttpServer:
         }
         self._error_counts: Counter[str] = Counter()
         self._anonymous_pacer = RequestPacer(_MAX_ANONYMOUS_SHARE)
+        self._anonymous_stream_pacer = RequestPacer(_MAX_ANONYMOUS_SHARE)  # Separate, so that it delays no probe.
+        self._view_error_pacer = RequestPacer(_MAX_VIEW_ERROR_SHARE)
         self._metrics_pacer, self._metrics_text = RequestPacer(_MAX_METRICS_SHARE), b""
         self._rejection_log_bucket, self._unlogged_rejection_count = _create_request_bucket(limits), 0
         self._publisher_routes: set[web.AbstractRoute] = set()
@@ -294,13 +302,17 @@ class HttpServer:
             raise HttpError(503, refusal.reason, refusal.message) from error
         except InvalidTokenError as error:
             self._count_request("unauthenticated")
-            raise HttpError(401, "unauthorized", f"{error}; expected the {required_role} token") from error
+            raise UnauthenticatedError(401, "unauthorized", f"{error}; expected the {required_role} token") from error
         self._count_request(role)
         if role != required_role:
             raise HttpError(403, "forbidden", f"the token has the role {role}; expected the {required_role} token")
         if channel is not None and channel_name not in (None, channel):
             raise HttpError(403, "forbidden", f"the token is valid only for channel {channel[:200]!r}")
         return permission
+
+    async def pace_stream_error(self, verification_duration_s: float) -> bool:
+        """Delay an `UnauthenticatedError` that is answered outside the routes. Return False after the timeout."""
+        return await _pace_request(self._anonymous_stream_pacer, verification_duration_s)
 
     def encode_error(self, error: Exception) -> tuple[int, dict[str, str], bytes]:
         """Count `error`, and return the status, the headers and the body of its response."""
@@ -321,13 +333,18 @@ class HttpServer:
             self._count_request("public")
         else:
             token = read_token(request.headers.get(hdrs.AUTHORIZATION, ""), request.rel_url)
-            request[PERMISSION_KEY] = self.authorize_token(token, required_role, request.match_info.get("channel"))
+            start_time_s = time.thread_time()
+            try:
+                request[PERMISSION_KEY] = self.authorize_token(token, required_role, request.match_info.get("channel"))
+            finally:
+                request[_VERIFICATION_DURATION_KEY] = time.thread_time() - start_time_s
 
     def _count_request(self, client_class: str) -> None:
         bucket = self._request_buckets[client_class]
         if bucket.refill_tokens(time.monotonic()) < 1:
             limit = f"{self.limits.requests_per_s:g} requests per second after a burst of {bucket.capacity}"
-            raise HttpError(429, "rate_limit", f"the request rate exceeds {limit}")
+            error_type = UnauthenticatedError if client_class == "unauthenticated" else HttpError
+            raise error_type(429, "rate_limit", f"the request rate exceeds {limit}")
         bucket.tokens -= 1
 
     async def _handle_request(self, request: web.Request, handler: Handler) -> web.StreamResponse:
@@ -335,19 +352,12 @@ class HttpServer:
         response = await self._convert_errors(request, handler)
         has_unread_body = response.status >= 400 and response.keep_alive is False
         if PERMISSION_KEY not in request:
-            await self._pace_response(response)
+            await _pace_response(self._anonymous_pacer, request, response)
+        elif request[PERMISSION_KEY].role == "view" and response.status >= 400:
+            await _pace_response(self._view_error_pacer, request, response)
         if has_unread_body and request.transport is not None:  # A TLS shutdown would wait for a client that only sends.
             asyncio.get_running_loop().call_later(_LINGERING_TIME_S, request.transport.abort)
         return response
-
-    async def _pace_response(self, response: web.StreamResponse) -> None:
-        try:
-            async with asyncio.timeout(_PACING_TIMEOUT_S):
-                await self._anonymous_pacer.wait_for_budget()
-        except TimeoutError:
-            response.force_close()
-        else:
-            self._anonymous_pacer.record_work(_REQUEST_DURATION_S)
 
     async def _convert_errors(self, request: web.Request, handler: Handler) -> web.StreamResponse:
         allow_header: dict[str, str] = {}
@@ -417,6 +427,22 @@ class HttpServer:
 def read_token(authorization_header: str, url: URL) -> str:
     scheme, _, credentials = authorization_header.partition(" ")
     return credentials.strip() if scheme.lower() == "bearer" else url.query.get("token", "")
+
+
+async def _pace_response(pacer: RequestPacer, request: web.Request, response: web.StreamResponse) -> None:
+    if not await _pace_request(pacer, request.get(_VERIFICATION_DURATION_KEY, 0.0)):
+        response.force_close()
+
+
+async def _pace_request(pacer: RequestPacer, verification_duration_s: float) -> bool:
+    """Charge a request to `pacer`. Return False if that has no budget within `_PACING_TIMEOUT_S`."""
+    try:
+        async with asyncio.timeout(_PACING_TIMEOUT_S):
+            await pacer.wait_for_budget()
+    except TimeoutError:
+        return False
+    pacer.record_work(_REQUEST_DURATION_S + verification_duration_s)
+    return True
 
 
 def _describe_error(error: Exception) -> tuple[int, str, str]:

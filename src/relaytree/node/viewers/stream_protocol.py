@@ -24,7 +24,15 @@ from relaytree.node.timing import RESPONSE_MARGIN_S
 from relaytree.node.workers.handle import WorkerTransport
 from relaytree.node.workers.request_queue import QUEUE_TIMEOUT_S
 from relaytree.runtime.authorization import Permission
-from relaytree.runtime.http import CORS_HEADERS, HANDLER_ERRORS, PERMISSION_KEY, HttpError, HttpServer, read_token
+from relaytree.runtime.http import (
+    CORS_HEADERS,
+    HANDLER_ERRORS,
+    PERMISSION_KEY,
+    HttpError,
+    HttpServer,
+    UnauthenticatedError,
+    read_token,
+)
 
 STREAM_ROUTE = r"/v1/{collection:channels|watch}/{channel:[^/]+}/{resource:frames|stream\.ts}"
 _MAX_PLAIN_REQUEST_BYTES = 8000
@@ -172,12 +180,15 @@ class StreamProtocol(asyncio.Protocol):
             self._task = None
 
     async def _authorize_and_open_stream(self, request: StreamRequest, permission: Permission | None) -> str | None:
-        token = read_token(request.authorization, request.url)
+        token, start_time_s = read_token(request.authorization, request.url), time.thread_time()
         try:
             permission = permission or self._server.authorize_token(token, "view", request.channel_name)
             return await self._open_stream(request, permission, self)
         except HttpError as error:
+            duration_s = time.thread_time() - start_time_s
             await self._raise_if_cut_off(request.channel_name, token, error)
+            if isinstance(error, UnauthenticatedError):  # Its retries would fill the queue in which viewers wait.
+                request.is_persistent &= await self._server.pace_stream_error(duration_s)
             raise
 
     def _answer_request(
