@@ -343,3 +343,84 @@ async def test_move_waits_until_the_present_stream_has_covered_the_gap_of_the_ne
         for sequence in range(1, 6):
             record = await anext(records)
             assert (record.kind, record.sequence) == (RecordKind.FRAME, sequence)
+
+
+def encode_gap(first_sequence: int, last_sequence: int) -> bytes:
+    payload = msgspec.json.encode(GapPayload(last_sequence, "not_buffered"))
+    return encode_record(RecordKind.GAP, payload, sequence=first_sequence)
+
+
+async def test_next_stream_is_read_while_the_present_one_covers_its_gap():
+    backlog_sent = asyncio.Event()
+
+    async def send_first_stream(request):
+        response = await start_stream(request, encode_frames(1) + MOVE_RECORD)
+        await backlog_sent.wait()
+        await response.write(encode_frames(2))
+        await asyncio.Future()
+
+    async def exceed_socket_buffers(request):
+        response = await start_stream(request, encode_gap(2, 2))
+        for sequence in range(3, 50):
+            await response.write(encode_record(RecordKind.FRAME, bytes(1 << 20), sequence=sequence))
+            if sequence == 40:
+                backlog_sent.set()
+        request.transport.close()  # The client's error must follow the buffered frames.
+        return response
+
+    handlers = send_first_stream, exceed_socket_buffers, lambda request: start_stream(request, encode_frames(50))
+    async with follow_scripted_edge(*handlers) as records:
+        for sequence in range(1, 51):
+            record = await anext(records)
+            assert (record.kind, record.sequence) == (RecordKind.FRAME, sequence)
+
+
+async def test_stream_continues_if_the_next_one_ends_before_the_switch():
+    async def send_backlog(request):
+        response = await start_stream(request, encode_frames(1) + MOVE_RECORD)
+        for sequence in range(2, 6):
+            await asyncio.sleep(0.2)
+            await response.write(encode_frames(sequence))
+        return response
+
+    async def end_stream(request):
+        return await start_stream(request, encode_gap(2, 4) + encode_record(RecordKind.END))
+
+    handlers = send_backlog, end_stream, lambda request: start_stream(request, encode_gap(5, 9))
+    async with follow_scripted_edge(*handlers) as records:
+        assert [(await anext(records)).kind for _ in range(5)] == [RecordKind.FRAME] * 5
+
+
+@pytest.mark.parametrize(("status", "reason"), [(429, "rate_limit"), (503, "no_publisher")])
+async def test_lasting_refusal_is_retried_once_per_second(status, reason):
+    request_times_s = []
+
+    async def refuse_for_2_s(request):
+        request_times_s.append(time.monotonic())
+        if len(request_times_s) > 1 and request_times_s[-2] > request_times_s[0] + 2:
+            return await start_stream(request, encode_frames(1))
+        return web.json_response({"reason": reason, "message": ""}, status=status)
+
+    async with follow_scripted_edges(refuse_for_2_s) as records:
+        await anext(records)
+    assert len(request_times_s) > 5
+    assert request_times_s[-1] - request_times_s[-2] > 0.99
+
+
+@pytest.mark.parametrize("has_proxy", [False, True])
+async def test_repeated_redirect_to_an_unreachable_edge_is_avoided_until_a_stream_opens(has_proxy):
+    redirect_count = 0
+
+    async def handle_request(request):
+        nonlocal redirect_count
+        if request.path.startswith("/edge-2/"):
+            if not has_proxy:
+                request.transport.abort()
+            return web.Response(status=502)
+        if "via" in request.query:
+            return await start_stream(request, encode_frames(redirect_count))
+        redirect_count += 1
+        return web.Response(status=307, headers={"Location": f"/edge-2{request.path}?via=1"})
+
+    async with follow_scripted_edges(handle_request) as records:
+        assert [(await anext(records)).sequence for _ in range(2)] == [2, 4]

@@ -26,7 +26,16 @@ from aiohttp.abc import ResolveResult
 from aiohttp.connector import Connection
 from yarl import URL
 
-from relaytree.model.records import KEYFRAME_FLAG, GapPayload, Record, RecordKind, RecordParser, encode_record
+from relaytree.model.node_plan import NO_NODE
+from relaytree.model.records import (
+    KEYFRAME_FLAG,
+    RECORD_HEADER,
+    GapPayload,
+    Record,
+    RecordKind,
+    RecordParser,
+    encode_record,
+)
 from relaytree.model.refusal import Refusal
 
 # An edge answers within 2 s and sends a record at least every 2 s, so a longer silence means that it has failed.
@@ -40,8 +49,12 @@ _MAX_HEDGE_COUNT = 3  # Per resume or move, which bounds the load that slow edge
 # After this share of the timeout, `subscribe` probes the edge's host, which has as long again to acknowledge that.
 _HOST_PROBE_SHARE = 0.25
 _RETRY_INTERVAL_S = 0.2
+# Once `no_publisher` or 429 has lasted longer than a recovery, the interval is the `Retry-After` of those answers.
+_BACKOFF_DELAY_S, _BACKOFF_INTERVAL_S = 2.0, 1.0
 _MAX_REDIRECT_COUNT = 10
+_MAX_PREFETCH_BYTES = 64 << 20  # Above what socket buffers and an edge hold for a lagging consumer.
 _AVOIDANCE_DURATION_S = 3.0  # After a stream has failed, its address is the last of its host name for this long.
+_PROXY_ERROR_REASON = "http_error"
 _NETWORK_ERRORS = (aiohttp.ClientError, TimeoutError)
 
 
@@ -114,6 +127,49 @@ class _Response(aiohttp.ClientResponse):
         return await super().start(connection)
 
 
+class _PrefetchBuffer:
+    """Reads a stream before its consumer does, so that the edge does not end it with `slow_viewer`."""
+
+    def __init__(self, receive_batch: Callable[[], Awaitable[list[Record]]]) -> None:
+        self.has_failed = False  # By an end record or an error.
+        self._size_bytes, self._max_size_bytes = 0, _MAX_PREFETCH_BYTES
+        self._batches: asyncio.Queue[tuple[list[Record], int]] = asyncio.Queue()  # With their sizes in bytes.
+        self._batch_removed = asyncio.Event()
+        self._error: Exception | None = None
+        self._task = asyncio.create_task(self._receive_batches(receive_batch))
+
+    async def take_batch(self) -> list[Record]:
+        """Return the next records. After the last, return an empty list or raise the stream's error."""
+        await asyncio.sleep(0)  # Otherwise a consumer that never suspends would stop the prefetch.
+        is_exhausted = self._task.done() and self._batches.empty()
+        records, size_bytes = ([], 0) if is_exhausted else await self._batches.get()
+        self._size_bytes -= size_bytes
+        self._batch_removed.set()
+        if not records and self._error is not None:
+            raise self._error
+        return records
+
+    def limit_to_present_size(self) -> None:
+        self._max_size_bytes = self._size_bytes
+
+    def close(self) -> None:
+        self._task.cancel()
+
+    async def _receive_batches(self, receive_batch: Callable[[], Awaitable[list[Record]]]) -> None:
+        try:
+            while records := await receive_batch():
+                self.has_failed |= records[-1].kind == RecordKind.END
+                size_bytes = sum(RECORD_HEADER.size + len(record.payload) for record in records)
+                self._size_bytes += size_bytes
+                self._batches.put_nowait((records, size_bytes))
+                while self._size_bytes > self._max_size_bytes:
+                    self._batch_removed.clear()
+                    await self._batch_removed.wait()
+        except Exception as error:
+            self.has_failed, self._error = True, error
+        self._batches.put_nowait(([], 0))
+
+
 class Subscription:
     """An open stream. Iteration yields records of every kind, and stops when the edge closes the stream."""
 
@@ -126,6 +182,7 @@ class Subscription:
         self._parser = RecordParser()
         self._unread_records: deque[Record] = deque()
         self._read_time_s: float | None = None  # The start of the pending read, until a probe follows it.
+        self._prefetch_buffer: _PrefetchBuffer | None = None
 
     @property
     def received_bytes(self) -> int:
@@ -144,16 +201,22 @@ class Subscription:
 
     async def _receive_records(self) -> bool:
         """Wait for an unread record, and return False at the end of the stream."""
-        while not self._unread_records:
+        if not self._unread_records:
+            buffer = self._prefetch_buffer
+            self._unread_records.extend(await (self._receive_batch() if buffer is None else buffer.take_batch()))
+        return bool(self._unread_records)
+
+    async def _receive_batch(self) -> list[Record]:
+        while True:
             self._read_time_s = time.monotonic()
             try:
                 chunk = await self._response.content.readany()
             finally:  # The edge may have closed a slow consumer's socket, and would answer a probe with a reset.
                 self._read_time_s = None
             if not chunk:
-                return False
-            self._unread_records.extend(self._parser.parse_chunk(chunk))
-        return True
+                return []
+            if records := self._parser.parse_chunk(chunk):
+                return records
 
     async def _probe_silent_host(self, timeout_s: float) -> None:
         """After each silence of `timeout_s`, break the connection unless the host acknowledges a segment in that time.
@@ -191,7 +254,14 @@ class Subscription:
         is_gap = await self._receive_records() and self._unread_records[0].kind == RecordKind.GAP
         return decode_gap(self._unread_records[0]).last_sequence if is_gap else -1
 
+    def _start_prefetch(self) -> _PrefetchBuffer:
+        self._prefetch_buffer = _PrefetchBuffer(self._receive_batch)
+        self._prefetch_buffer.has_failed = any(record.kind == RecordKind.END for record in self._unread_records)
+        return self._prefetch_buffer
+
     def close(self) -> None:
+        if self._prefetch_buffer is not None:
+            self._prefetch_buffer.close()
         self._response.close()
 
 
@@ -281,13 +351,20 @@ class Client:
                 yield record
 
     async def _open_subscription(
-        self, options: _StreamOptions, edge_url: str, after: int | None, on_redirect: Callable[[str], None]
+        self,
+        options: _StreamOptions,
+        edge_url: str,
+        after: int | None,
+        on_redirect: Callable[[str], None],
+        avoids_redirect: bool = False,
     ) -> Subscription:
         parameters = {} if options.viewer_count is None else {"viewers": str(options.viewer_count)}
         if after is not None:
             parameters["after"] = str(after)
         elif options.start_at_keyframe:
             parameters["start"] = "keyframe"
+        if avoids_redirect:  # An edge redirects a request with `via` only if it cannot serve it.
+            parameters["via"] = str(NO_NODE)
         collection = "watch" if options.is_steered else "channels"
         url = URL(_get_frames_url(edge_url, options.channel, collection)).with_query(parameters)
         # aiohttp would drop the Authorization header on a redirect to another host.
@@ -310,7 +387,7 @@ class _ChannelFollower:
 
     def __init__(
         self,
-        open_subscription: Callable[[str, int | None, Callable[[str], None]], Awaitable[Subscription]],
+        open_subscription: Callable[[str, int | None, Callable[[str], None], bool], Awaitable[Subscription]],
         resolver: _EdgeResolver,
         edge_urls: Sequence[str],
         after: int | None,
@@ -324,6 +401,9 @@ class _ChannelFollower:
         self._failed_url: str | None = None  # Of the stream that has just ended or is silent.
         self._move_task: asyncio.Task[Subscription] | None = None  # Opens the next stream beside the present one.
         self._move_gap_end = -1  # That stream lacks the frames up to this one, because the consumer is behind.
+        self._move_buffer: _PrefetchBuffer | None = None  # Of that stream.
+        self._unreachable_target_urls: set[str] = set()  # Of the redirects since the latest stream began.
+        self._fallback_request_count = 0  # This many further requests avoid a redirect.
 
     async def generate_records(self) -> AsyncGenerator[Record, None]:
         try:
@@ -340,6 +420,8 @@ class _ChannelFollower:
                         if has_move_without_after and self._after is not None:  # It may start above `_after` + 1.
                             await self._cancel_move()
                             should_move = True
+                        if self._move_buffer and self._move_buffer.has_failed and records[-1].kind != RecordKind.END:
+                            await self._cancel_move()
                         if self._check_move(should_move) and self._move_gap_end <= (self._after or 0):
                             break
                 self._record_failure(subscription)
@@ -402,25 +484,35 @@ class _ChannelFollower:
         task, self._move_task = self._move_task, None
         if task is not None:
             with suppress(RequestError, *_NETWORK_ERRORS):
-                return await task
+                subscription = await task
+                assert self._move_buffer is not None
+                self._move_buffer.limit_to_present_size()  # It holds the consumer's lag, and TCP limits any further.
+                self._move_buffer = None
+                return subscription
         return None
 
     async def _retry_requests(self) -> Subscription:
-        self._hedge_count = 0
+        self._hedge_count, backoff_time_s = 0, time.monotonic() + _BACKOFF_DELAY_S
         while True:
+            interval_s = _RETRY_INTERVAL_S
             try:
                 return await self._send_hedged_request()
             except RequestError as error:
                 if error.status not in (408, 429) and error.status < 500:  # A proxy answers 502 or 504 for a dead edge.
                     raise
+                if (
+                    error.status == 429 or error.refusal.reason == "no_publisher"
+                ) and time.monotonic() > backoff_time_s:
+                    interval_s = _BACKOFF_INTERVAL_S
             except _NETWORK_ERRORS:
                 pass
-            await asyncio.sleep(_RETRY_INTERVAL_S)
+            await asyncio.sleep(interval_s)
 
     async def _open_next_stream(self) -> Subscription:
         with ExitStack() as stack:
             subscription = stack.enter_context(closing(await self._request_each_edge()))
             self._move_gap_end = await subscription._find_initial_gap_end()
+            self._move_buffer = subscription._start_prefetch()
             stack.pop_all()
         return subscription
 
@@ -453,9 +545,11 @@ class _ChannelFollower:
 
     def _can_hedge(self, pending_count: int) -> bool:
         """The target of a redirect has just answered a probe, and another edge would redirect there too."""
-        address_count = sum(self._resolver.address_counts.get(host, 1) for host in self._hosts)
         is_redirected = self._redirect_target_url is not None
-        return not is_redirected and pending_count < address_count and self._hedge_count < _MAX_HEDGE_COUNT
+        return not is_redirected and pending_count < self._count_addresses() and self._hedge_count < _MAX_HEDGE_COUNT
+
+    def _count_addresses(self) -> int:
+        return sum(self._resolver.address_counts.get(host, 1) for host in self._hosts)
 
     async def _request_next_edge(self) -> Subscription:
         """Skip the edge whose stream has just failed, and the one to which the previous request was redirected."""
@@ -464,7 +558,24 @@ class _ChannelFollower:
         if edge_url == self._failed_url:
             edge_url = next(self._edge_urls)
         self._failed_url = self._redirect_target_url = None
-        return await self._open_subscription(edge_url, self._after, self._record_redirect)
+        avoids_redirect = self._fallback_request_count > 0
+        self._fallback_request_count -= avoids_redirect
+        try:
+            subscription = await self._open_subscription(edge_url, self._after, self._record_redirect, avoids_redirect)
+        except (RequestError, *_NETWORK_ERRORS) as error:
+            if not isinstance(error, RequestError) or error.refusal.reason == _PROXY_ERROR_REASON:
+                self._record_unreachable_target()
+            raise
+        self._unreachable_target_urls.clear()
+        self._fallback_request_count = 0
+        return subscription
+
+    def _record_unreachable_target(self) -> None:
+        """Edges soon skip a dead target. After a second redirect to one, ask each address to serve the stream."""
+        if self._redirect_target_url in self._unreachable_target_urls:
+            self._fallback_request_count = self._count_addresses()
+        elif self._redirect_target_url is not None:
+            self._unreachable_target_urls.add(self._redirect_target_url)
 
     def _record_failure(self, subscription: Subscription) -> None:
         self._failed_url = subscription.edge_url
@@ -492,5 +603,5 @@ async def _raise_for_error(response: aiohttp.ClientResponse) -> None:
     try:
         refusal = msgspec.json.decode(body, type=Refusal)
     except msgspec.DecodeError:  # A proxy answered.
-        refusal = Refusal("http_error", body[:200].decode(errors="replace"))
+        refusal = Refusal(_PROXY_ERROR_REASON, body[:200].decode(errors="replace"))
     raise RequestError(response.status, refusal)

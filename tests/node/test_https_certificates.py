@@ -78,3 +78,22 @@ async def test_comment_with_pem_delimiters_stops_no_listener(certificate, tmp_pa
             async with aiohttp.ClientSession() as session, session.get(f"{node.url}/metrics", ssl=False) as response:
                 assert response.status == 200
         assert certificate.get_loaded_pem() == path.read_bytes()
+
+
+@pytest.mark.parametrize("expired_file", ["https.pem", "identity.pem"])
+async def test_edge_attracts_no_viewers_while_its_served_certificate_is_expired(certificate, tmp_path, expired_file):
+    async def check_availability(is_expected):
+        async with aiohttp.ClientSession() as session, session.get(f"{node.url}/readyz", ssl=False) as response:
+            assert response.status == (200 if is_expected else 503)
+        assert (node.data_plane.viewer_load.get_signed_share() > 0) == is_expected
+
+    def parse_expiry_time_s(pem):
+        return 0 if pem == expired_pem else float("inf")
+
+    write_certificate(tmp_path / "https.pem", "rsa:2048")
+    expired_pem = (tmp_path / expired_file).read_bytes()
+    with patch("relaytree.runtime.https_certificate._parse_expiry_time_s", parse_expiry_time_s):
+        async with serve_fake_node(FakeDataPlane("edge-1"), certificate=certificate) as node:
+            await check_availability(expired_file != "https.pem")
+            write_certificate(tmp_path / "https.pem", "rsa:2048")
+            await check_availability(True)

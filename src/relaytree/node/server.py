@@ -49,6 +49,7 @@ class NodeApi:
         server.add_route("GET", STREAM_ROUTE, "view", self._get_stream, self._raise_if_cut_off)
         server.add_route("PATCH", "/v1/subscriptions/{id}", "view", subscriptions.patch_subscription)
         server.add_status_route(self._get_status, {"epoch": None, "channels": {}, "links": []})
+        server.add_readiness_check(pool.get_certificate_refusal)
         server.add_readiness_check(self._find_full_reason)
         server.add_readiness_check(data_plane.get_present_overload)
         server.metrics.add_source(self._collect_metrics)

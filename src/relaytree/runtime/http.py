@@ -27,6 +27,7 @@ from relaytree.runtime.limits import raise_descriptor_limit
 from relaytree.runtime.metrics import Metrics
 from relaytree.runtime.request_bodies import report_body_errors
 from relaytree.runtime.request_pacer import RequestPacer
+from relaytree.runtime.request_reserve import RequestReserve
 from relaytree.runtime.tls_listener import TlsListener
 
 Handler = Callable[[web.Request], Awaitable[web.StreamResponse]]
@@ -142,6 +143,7 @@ class HttpServer:
         self._request_buckets = {
             name: _create_request_bucket(limits) for name in (*get_args(TokenRole), "unauthenticated", "public")
         }
+        self.view_reserve = RequestReserve(self._request_buckets["view"])
         self._error_counts: Counter[str] = Counter()
         self._anonymous_pacer = RequestPacer(_MAX_ANONYMOUS_SHARE)
         self._anonymous_stream_pacer = RequestPacer(_MAX_ANONYMOUS_SHARE)  # Separate, so that it delays no probe.
@@ -303,7 +305,7 @@ class HttpServer:
         except InvalidTokenError as error:
             self._count_request("unauthenticated")
             raise UnauthenticatedError(401, "unauthorized", f"{error}; expected the {required_role} token") from error
-        self._count_request(role)
+        self._count_request(role, channel_name)
         if role != required_role:
             raise HttpError(403, "forbidden", f"the token has the role {role}; expected the {required_role} token")
         if channel is not None and channel_name not in (None, channel):
@@ -339,9 +341,13 @@ class HttpServer:
             finally:
                 request[_VERIFICATION_DURATION_KEY] = time.thread_time() - start_time_s
 
-    def _count_request(self, client_class: str) -> None:
-        bucket = self._request_buckets[client_class]
-        if bucket.refill_tokens(time.monotonic()) < 1:
+    def _count_request(self, client_class: str, channel_name: str | None = None) -> None:
+        bucket, now_s = self._request_buckets[client_class], time.monotonic()
+        if client_class == "view":
+            token_count = self.view_reserve.count_available_tokens(channel_name, now_s)
+        else:
+            token_count = bucket.refill_tokens(now_s)
+        if token_count < 1:
             limit = f"{self.limits.requests_per_s:g} requests per second after a burst of {bucket.capacity}"
             error_type = UnauthenticatedError if client_class == "unauthenticated" else HttpError
             raise error_type(429, "rate_limit", f"the request rate exceeds {limit}")

@@ -56,6 +56,12 @@ class ServerCertificate:
             return False  # Each report calls this, and must not wait for the disk.
         return min(self.get_expiry_times_s().values()) < time.time()
 
+    def is_https_expired(self) -> bool:
+        """Like `is_expired`, for the chain that HTTPS clients receive."""
+        if _parse_expiry_time_s(self._contents["https"]) >= time.time():
+            return False
+        return self.get_expiry_times_s()["https"] < time.time()
+
     def _select_path(self) -> Path:
         own_path = self._directory / HTTPS_IDENTITY_FILE
         try:

@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import socket
 import time
 from functools import partial
 
@@ -16,7 +17,7 @@ from relaytree.node.viewers import rate_meter, subscriptions
 from relaytree.node.viewers.steering import Router
 from relaytree.node.workers import pool
 from relaytree.node.workers.load import WorkerLoad
-from relaytree.runtime.http import HttpLimits, HttpServer
+from relaytree.runtime.http import HttpError, HttpLimits, HttpServer
 from tests.node.viewers.test_capacity import assert_edge_is_full
 from tests.support.edges import read_frames, serve_live_edge
 from tests.support.fake_data_plane import CHANNEL, FIRST_SEQUENCE, FakeDataPlane, serve_fake_node
@@ -215,3 +216,44 @@ async def test_transport_stream_without_chunks_ends_with_a_reset() -> None:
             node.api.close_streams()
             with pytest.raises(ConnectionResetError):
                 await reader.read()
+
+
+async def test_retries_for_a_refused_channel_leave_request_rate_for_another(monkeypatch) -> None:
+    async def open_stream(_service, request, _permission, _protocol) -> str:
+        if request.channel_name == "absent":
+            raise HttpError(503, "no_publisher", "")
+        return "/"
+
+    async def fetch_channel_statuses(channel: str, request_count: int) -> list[int]:
+        return await fetch_statuses(node, WATCH_TARGET.replace("channel-1", channel), request_count)
+
+    create_server = partial(HttpServer, limits=HttpLimits(requests_per_s=10, request_burst_count=50))
+    monkeypatch.setattr("tests.support.fake_data_plane.HttpServer", create_server)
+    monkeypatch.setattr(subscriptions.SubscriptionService, "open_stream", open_stream)
+    async with serve_fake_node(FakeDataPlane("edge-1")) as node, asyncio.timeout(20):
+        statuses = await fetch_channel_statuses("absent", 100)
+        assert statuses.count(503) >= 50 and 429 in statuses
+        while set(await fetch_channel_statuses("absent", 10)) != {429, 503}:
+            pass
+        assert await fetch_channel_statuses("channel-1", 5) == [307] * 5
+        assert 429 in await fetch_channel_statuses("channel-1", 50)
+
+
+@pytest.mark.xfail(reason="DB4", strict=True)
+async def test_edge_at_its_connection_limit_answers_the_liveness_probe(monkeypatch) -> None:
+    set_connection_limit(monkeypatch, 1)
+    async with serve_live_edge() as edge:
+        await edge.subscribe()
+        assert await fetch_statuses(edge.node, "/healthz", 1) == [200]
+
+
+@pytest.mark.xfail(reason="DB1", strict=True, raises=AssertionError)
+async def test_edge_whose_http_url_refuses_connections_attracts_no_viewers() -> None:
+    with socket.socket() as closed_socket:
+        closed_socket.bind(("127.0.0.1", 0))
+        async with serve_live_edge() as edge:
+            plan, url = edge.node.data_plane.plan, f"http://127.0.0.1:{closed_socket.getsockname()[1]}"
+            nodes = tuple(msgspec.structs.replace(each, http_url=url) for each in plan.directory.nodes)
+            plan.directory = msgspec.structs.replace(plan.directory, nodes=nodes)
+            await asyncio.sleep(2)
+            assert edge.node.data_plane.viewer_load.get_free_share() == 0

@@ -169,9 +169,12 @@ class StreamProtocol(asyncio.Protocol):
                 self._answer_request(
                     request.is_persistent, 307, {"Location": location, "Cache-Control": "no-store"}, b""
                 )
+            self._server.view_reserve.clear_refusal(request.channel_name)
         except HANDLER_ERRORS as error:
             request.is_persistent &= not (isinstance(error, HttpError) and error.reason in _EDGE_FAILURE_REASONS)
             status, headers, body = self._server.encode_error(error)
+            if status == 503:
+                self._server.view_reserve.record_refusal(request.channel_name, time.monotonic())
             self._answer_request(request.is_persistent, status, headers, body, request.is_head)
         except Exception:  # As in aiohttp, only this connection fails.
             _logger.exception("stream_request_failed")

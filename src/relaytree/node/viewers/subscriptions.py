@@ -80,7 +80,7 @@ class SubscriptionService:
         self.counters = StreamCounters()
         self.capacity = ViewerCapacity(data_plane.plan, pool, lambda channel: self._feeds[channel].rate_meter.rate_mbps)
         self.subscriptions: dict[str, tuple[ChannelFeed, Viewer]] = {}
-        self._data_plane, self._steered_count = data_plane, 0
+        self._data_plane, self._pool, self._steered_count = data_plane, pool, 0
         self._feeds: dict[int, ChannelFeed] = {}
         self.router = Router(
             data_plane.plan, data_plane.probe_free_share, self.get_signed_share, data_plane.reserve_viewer_capacity
@@ -164,7 +164,7 @@ class SubscriptionService:
     def get_free_share(self) -> float:
         """Return the share of this edge's viewer capacity that is open to steered viewers."""
         data_plane = self._data_plane
-        is_open = data_plane.is_ready() and not data_plane.is_draining()
+        is_open = data_plane.is_ready() and not data_plane.is_draining() and not self._pool.get_certificate_refusal()
         return self.capacity.get_free_share() if is_open else 0.0
 
     def get_signed_share(self) -> float:

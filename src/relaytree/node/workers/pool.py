@@ -112,6 +112,12 @@ class WorkerPool:
         """Return the refusal that a further connection would get."""
         return self._settings.limit_refusal if self.get_connection_share() >= 1 else None
 
+    def get_certificate_refusal(self) -> Refusal | None:
+        """Return a refusal if the listener uses HTTPS, and clients would reject its certificate as expired."""
+        certificate = self._settings.certificate if self._is_listening else None
+        is_expired = certificate is not None and certificate.is_https_expired()
+        return Refusal("not_ready", "the HTTPS certificate has expired") if is_expired else None
+
     def _count_connections(self) -> int:
         return sum(len(worker.transports) for worker in self.list_workers())
 
