@@ -44,3 +44,17 @@ async def test_heal_ends_only_the_publisher_that_began_after_the_revocation(tmp_
         await asyncio.sleep(1)
         assert status_of_valid_token == 503 and not old_publisher.done()
         old_publisher.cancel()
+
+
+@pytest.mark.xfail(reason="DH2")
+async def test_heal_keeps_a_publisher_that_began_in_the_isolation_before_the_revocation(tmp_path) -> None:
+    topology = create_topology({"a": 1}, [("cloud", "a", 5, 0.5)], channel_count=1)
+    async with start_cluster(topology, tmp_path / "cluster") as cluster, Client(cluster.tokens["publish"]) as client:
+        await cluster.set_network_faults(NetworkFaults(isolated_groups=(frozenset(["origin"]),)))
+        task = asyncio.create_task(client.publish(cluster.urls["origin"], topology.channels[0].name, generate_frames()))
+        await asyncio.sleep(2)
+        operator = Operator("--state-directory", cluster.state.path)
+        await operator.run_command("token", "rotate", "publish", "--overlap-s", 0)
+        await cluster.set_network_faults(NetworkFaults())
+        await asyncio.wait([task], timeout=5)
+        assert task.cancel(), task.exception()
