@@ -73,11 +73,22 @@ async def test_comment_with_pem_delimiters_stops_no_listener(certificate, tmp_pa
     """DD1."""
     async with serve_fake_node(FakeDataPlane(node_name), certificate=certificate) as node, asyncio.timeout(20):
         write_certificate(path := tmp_path / "https.pem", "rsa:2048")
-        path.write_text("# -----BEGIN CERTIFICATE----- ... -----END CERTIFICATE-----\n" + path.read_text())
+        pem = path.read_text()
+        path.write_text("# -----BEGIN CERTIFICATE----- ... -----END CERTIFICATE-----\n" + pem)
         for _ in range(2):
             async with aiohttp.ClientSession() as session, session.get(f"{node.url}/metrics", ssl=False) as response:
                 assert response.status == 200
-        assert certificate.get_loaded_pem() == path.read_bytes()
+        assert certificate.get_loaded_pem() == pem.encode()
+
+
+@pytest.mark.parametrize("label", ["CERTIFICATE", "PRIVATE KEY"])
+async def test_edge_serves_a_certificate_despite_delimiters_in_a_comment(certificate, tmp_path, label):
+    """DH1."""
+    async with serve_fake_node(FakeDataPlane("edge-1"), certificate=certificate) as node:
+        write_certificate(path := tmp_path / "https.pem", "rsa:2048")
+        path.write_text(f"# -----BEGIN {label}----- ... -----END {label}-----\n{path.read_text()}")
+        served_pem = await asyncio.to_thread(ssl.get_server_certificate, ("127.0.0.1", node.port), timeout=20)
+        assert served_pem in path.read_text()
 
 
 @pytest.mark.parametrize("expired_file", ["https.pem", "identity.pem"])

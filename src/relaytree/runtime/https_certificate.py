@@ -16,9 +16,11 @@ from relaytree.model.errors import InputError
 from relaytree.runtime.config import HTTPS_IDENTITY_FILE, IDENTITY_FILE
 
 _MAX_ROUND_TRIP_COUNT = 3  # Of a handshake, with a HelloRetryRequest.
-_CERTIFICATE_PATTERN = re.compile(
-    rb"^(?:\xef\xbb\xbf)?-----BEGIN (?:X509 )?CERTIFICATE-----([^-]+)^-----END", re.MULTILINE
+# As in OpenSSL, a delimiter is a whole line. Other parsers also find one inside a comment, so they get only the blocks.
+_BLOCK_PATTERN = re.compile(
+    rb"^(?:\xef\xbb\xbf)?(-----BEGIN ([\w ]+)-----[ \t\r]*\n.*?^-----END \2-----)", re.MULTILINE | re.DOTALL
 )
+_CERTIFICATE_PATTERN = re.compile(rb"-----BEGIN (?:X509 )?CERTIFICATE-----([^-]+)-----END")
 _SEQUENCE_TAG, _UTC_TIME_TAG = 0x30, 0x17
 
 _logger = structlog.get_logger()
@@ -77,7 +79,7 @@ class ServerCertificate:
             context.load_cert_chain(path, password="")  # Without a password, OpenSSL would prompt for one.
             # A client that only sends never reads a session ticket, so its close would be a reset that loses data.
             context.num_tickets = 0
-            content = path.read_bytes()
+            content = b"".join(match[1] + b"\n" for match in _BLOCK_PATTERN.finditer(path.read_bytes()))
             if path.name == HTTPS_IDENTITY_FILE:
                 _parse_expiry_time_s(content)
                 check_handshake(_MemoryHandshake(context).continue_handshake)
