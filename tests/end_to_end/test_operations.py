@@ -45,24 +45,30 @@ async def test_status_explain_export_and_bill_describe_the_live_cluster(tmp_path
 
     async def run_commands(run: ActiveRun) -> None:
         operator = create_operator(run.cluster)
-        status = await operator.fetch_json("status")
+        _, channel_index, edge_index, viewer_count = scenario.demand[0].tolist()
+        channel, edge = topology.channels[channel_index], topology.nodes[edge_index].name
+        # These require the viewers, and on a saturated host each command's process takes seconds to start.
+        status, status_text, explanation, _ = await asyncio.gather(
+            operator.fetch_json("status"),
+            operator.run_command("status"),
+            operator.fetch_json("explain", channel.name, edge),
+            operator.run_command("export", tmp_path / "exported"),
+        )
+        branches = set(await list_branches(run.cluster))
+        assert time.time() < run.end_time_s, "the load ended before the commands returned"
         assert status["leader"] == await find_planner(run.cluster, "leader")
         assert (status["healthy_replica_count"], status["quorum_count"]) == (3, 2)
         assert status["connected_node_count"] == status["node_count"] == len(topology.nodes)
         assert (status["pair_count"], status["refused_pair_counts"]) == (len(scenario.demand), {})
-        assert status["leader"] in await operator.run_command("status")
+        assert status["leader"] in status_text
 
-        _, channel_index, edge_index, viewer_count = scenario.demand[0].tolist()
-        channel, edge = topology.channels[channel_index], topology.nodes[edge_index].name
-        explanation = await operator.fetch_json("explain", channel.name, edge)
         path = explanation["path"]
         assert (path[0]["source"], path[-1]["target"]) == (topology.nodes[channel.origin].name, edge)
-        assert {(channel.name, hop["source"], hop["target"]) for hop in path} <= set(await list_branches(run.cluster))
+        assert {(channel.name, hop["source"], hop["target"]) for hop in path} <= branches
         assert explanation["viewer_count"] == viewer_count
         assert 0 < explanation["delay_ms"] <= 400
         assert "is not in the topology" in await operator.run_command("explain", "unknown", edge, expected_status=2)
 
-        await operator.run_command("export", tmp_path / "exported")
         exported = read_scenario(tmp_path / "exported")
         assert (exported.topology.channels, exported.topology.trunks) == (topology.channels, topology.trunks)
         assert exported.get_demand_at(0).tolist() == scenario.get_demand_at(0).tolist()
@@ -76,7 +82,7 @@ async def test_status_explain_export_and_bill_describe_the_live_cluster(tmp_path
         live_bills.append(live_bill)
 
     live_bills = []
-    report = await run_scenario(scenario, tmp_path / "run", 10, run_commands)
+    report = await run_scenario(scenario, tmp_path / "run", 20, run_commands)
     assert_passed(report)
     assert run_command("plan", tmp_path / "exported").returncode == 0
 
