@@ -10,3 +10,4 @@
 - **Cost.** Up to 100 probes a second during a change of origin. An acceptance that precedes the first probes is repeated one GOP later. `drain` of an origin takes up to one report interval longer.
 - **Limit.** A cut within about 0.5 s of a handover's end is a fault of the new tree, and can cause a failover. `drain` then does not exit 0.
 - **Tests.** `tests/end_to_end/test_idle_successor_faults.py`, `tests/planning/test_successor_status.py` and `tests/controller/test_successor_checks.py`.
+  The last one has a case that is expected to fail: in a ring of 40 sites, a cut 18 trunks from the successor is not found within 2 s of a failover.

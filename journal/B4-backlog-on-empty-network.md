@@ -24,3 +24,5 @@ stall ends, so it keeps a slightly longer backlog: at 3% spare, one of 1.5 s is 
 which is too little for a stall of 3 s.
 
 **Tests.** `tests/node/forwarding/test_catch_up_delay.py`. The one for the keyframe is expected to fail.
+Its mock planner grants every request, so `tests/planning/test_publisher_stalls.py` uses the planning engine. Two cases are expected to fail:
+one channel after a stall of 3 s (0.44 s), and four channels after a common stall of 1.5 s (0.87 s). Eight channels took 0.67 s after a common stall of 0.65 s, and 2.8 s after one of 3 s.

@@ -16,9 +16,11 @@ Only the second load resembles steal: Linux shares a core between sessions, what
 A granted repair is now displaced only once, and only if it was granted within 0.2 s of its loss. A more watched channel whose request is later
 can therefore lose that link. `test_repeated_displacement_ends_no_stream_after_the_recovery_bound` failed in 7 of 15 cases before.
 
-**An end although a link "had reserved capacity" (the checker's error, fixed).** Another repair filled that link until 0.2 s before the end.
-The checker measured its use over the wall-clock second of the end, so it also missed real violations. It now uses the 0.5 s before and after.
-`test_reservation_counts_only_if_it_was_free_in_time_for_a_repair` shows both errors.
+**An end although a link "had reserved capacity" (open).** Another repair filled that link until 0.2 s before the end.
+The checker measured its use over the wall-clock second of the end, so it also missed real violations. Using only the 0.5 s before and after
+accepted histories that 679ea37 rejected, so a link that is free in either period now counts (`test_reservation_counts_only_if_it_was_free_in_time_for_a_repair`).
+That run would fail again. On the virtual clock, a repair over one hop takes a reservation that is freed 0.08 s before its end
+(`test_repair_uses_a_reservation_that_becomes_free_before_the_end`), so no test shows that failure.
 
 **Refused resumes after an origin's isolation (open).** In `[2-5-without slowdowns]`, the branch was granted 0.85 s after the heal. Three resumes then
 got 94 or 95 of their 102 frames in time, and a fourth started 2.31 s after the heal. What limited the replay is untraced. Only that fault test shows it.

@@ -15,3 +15,4 @@
 
 **Not fixed.** Beyond 10,000 connections, requests time out and exceed the paced rate. A timeout of 7 s covers the whole connection limit, but it did not
 prevent the refusals, and it would let waiting requests fill that limit as in J8. The remaining cause is not traced. Accepting connections is not paced.
+No test shows it: fewer connections with a shorter timeout would exceed the paced rate, which the runs with 7 s rule out as the only cause.

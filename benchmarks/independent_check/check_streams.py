@@ -336,10 +336,8 @@ def needs_absent_planner(request: Request, timeline: Timeline) -> bool:
                 each for each in faults if each in join_faults or is_on_reserved_path(request.edge, timeline, each)
             ]
             needs_plan = len(faults) > 1 or any(len(fault.processes) != 1 for fault in faults)
-            if needs_plan and request.outcome == "ended":
-                needs_plan = not has_reserved_path(request, timeline, faults)
-            elif needs_plan:
-                needs_plan = bool(join_faults)
+            is_affected = request.outcome == "ended" or bool(join_faults)
+            needs_plan = needs_plan and is_affected and not has_reserved_path(request, timeline, faults)
             if (request.error.get("reason") == "delay" and faults) or is_restarted or needs_plan:
                 return True
     return needs_absent_failover(request, timeline)

@@ -1,6 +1,7 @@
 """The failure detector against a model of frontends, nodes and trunks, on a virtual clock."""
 
 import random
+from collections import Counter
 
 import pytest
 from hypothesis import given, settings
@@ -36,6 +37,7 @@ class Cluster:
         self.leader_contact_time_s: float | None = None  # None while the detector's own replica leads.
         self.verdicts: list[tuple[frozenset, frozenset]] = [(frozenset(), frozenset())]
         self.probe_count = 0
+        self.sent_probes: list[Probe] = []
         self._probes: list[tuple[str, Probe, float]] = []
         for node in started_nodes:
             self.set_connected(node, True)
@@ -71,6 +73,7 @@ class Cluster:
                 self.detector.advance_as_follower(frozenset(), frozenset(), silence_s, self.now_s)
             for name, probes in self.router.take_unsent_probes().items():
                 self.probe_count += len(probes)
+                self.sent_probes += probes
                 self._probes += [(name, probe, self.now_s) for probe in probes]
             if (self.detector.lost_nodes, self.detector.lost_trunks) != self.verdicts[-1]:
                 self.verdicts.append((self.detector.lost_nodes, self.detector.lost_trunks))
@@ -115,6 +118,11 @@ def test_idle_cluster_sends_only_one_probe_per_trunk_and_interval():
     round_count = 2 * FIRST_CONNECTION_TIMEOUT_S / TRUNK_CHECK_INTERVAL_S
     assert cluster.probe_count <= 2 * trunk_count * round_count  # Each passes through two frontends.
     cluster.assert_verdicts()
+    assert all(probe.peer is not None for probe in cluster.sent_probes)
+    nodes = TOPOLOGY.nodes
+    probe_counts = Counter(frozenset((nodes[each.node].site, nodes[each.peer].site)) for each in cluster.sent_probes)
+    assert probe_counts.keys() == {frozenset(trunk.sites) for trunk in TOPOLOGY.trunks}
+    assert max(probe_counts.values()) <= 2 * round_count
 
 
 @pytest.mark.parametrize("seed", range(5))

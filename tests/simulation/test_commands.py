@@ -135,6 +135,7 @@ def test_epoch_that_lowers_reservation_of_busy_link_fails_simulation(run_command
         (20, ("--channels-per-feed", 10, "--correlation-start", 20)),
         (20, ("--aligned-keyframes", "--correlation-start", 20)),
         (0, ("--bitrate-factor", 1.2, "--stream-age", 0)),
+        (0, ("--bitrate-factor", 1.5, "--stream-age", 0)),
     ],
 )
 def test_frames_meet_bound_again_within_4_s_of_correlation(tmp_path, onset_s, options):
@@ -149,7 +150,8 @@ def test_frames_meet_bound_again_within_4_s_of_correlation(tmp_path, onset_s, op
     arguments = "simulate", tmp_path, "--video", "vbr", "--duration", 60, "--delay-checks", 60, *options
     CliRunner().invoke(create_application(("simulate",)), [*map(str, arguments), "--output", f"{tmp_path}/result.json"])
     output = json.loads((tmp_path / "result.json").read_text())
-    assert output["floor_raise_count" if onset_s else "policed_frame_count"] > 0
+    assert onset_s or output["policed_frame_count"] > 0
+    assert output["floor_raise_count"] > 0 or 1.2 in options  # At that factor, no link needs a higher floor.
     assert not any(check["late_frame_count"] for check in output["delay_checks"][onset_s + 4 :])
 
 

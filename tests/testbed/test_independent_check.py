@@ -103,3 +103,19 @@ def test_unrelated_cut_does_not_excuse_an_end_after_the_loss_of_one_relay(site, 
     record = create_record(faults, [create_request("a", 1, 17, "ended")], detour_kbps=4000)
     record.events[1]["parent"] = "b"
     assert find_outcome_violations(record) == expected_kinds
+
+
+@pytest.mark.parametrize(("detour_kbps", "expected"), [(4000, None), (900, "no_planner_majority")])
+@pytest.mark.parametrize("is_cut", [True, False], ids=["cut trunk", "two lost edges"])
+def test_refusal_without_planners_is_excused_only_without_a_reserved_path(is_cut, detour_kbps, expected):
+    kills = [Fault("kill", "edge", [edge], None, 12, 40) for edge in "cd"]
+    faults = [Fault("cut", "trunk", [], ("cloud", "a"), 12, 40)] if is_cut else kills
+    request = dataclasses.replace(create_request("a", 16, 17, "refused"), error={"reason": "unreachable"})
+    record = create_record([Fault("pause", "planner:all", PLANNERS, None, 10, 30), *faults], [request], detour_kbps)
+    if not is_cut:  # The planned path is origin, c, d, a.
+        record.network.node_sites["d"] = "c"
+        record.network = dataclasses.replace(record.network, edges=[*EDGES, "d"])
+        record.events[0]["links"][:1] = [("c", "d", 2000), ("d", "a", 2000)]
+        grant, path = record.events.pop(1), ("origin", "c", "d", "a")
+        record.events += [grant | {"parent": parent, "child": child} for parent, child in itertools.pairwise(path)]
+    assert classify_refusal(request, Timeline(record)) == expected

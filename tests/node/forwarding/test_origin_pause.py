@@ -5,6 +5,7 @@ from functools import partial
 import msgspec
 import pytest
 
+from relaytree.model.records import KEYFRAME_FLAG
 from relaytree.model.sizing import REPLAY_DURATION_S
 from relaytree.node.interface import FrameSource
 from relaytree.node.links.wire import EXCESS_WATERMARK, FRAME_HEADER
@@ -15,6 +16,21 @@ def create_overlay() -> Overlay:
     overlay = Overlay(2, [DEFAULT_CHANNEL], max_delay_s=0.01)
     overlay.set_plan([{1: (0, 0)}], 10_000)
     return overlay
+
+
+def test_first_keyframe_of_real_video_conforms_before_it_is_measured() -> None:
+    overlay, excess_counts = create_overlay(), []
+    overlay.network.run_for(1.0)
+    overlay.get_process(0).core.set_publisher_state(0, True)
+    overlay.add_viewer(1)  # A channel without a subscription is not paced.
+    for _ in range(2):
+        overlay.network.run_for(2.0)
+        core = overlay.get_process(0).core
+        payload = bytes(round(0.8 * 125 * DEFAULT_CHANNEL.bitrate_kbps))
+        time_us = int(overlay.get_process(0).get_wall_time_s() * 1e6)
+        overlay.published[0][core.publish_frame(0, payload, KEYFRAME_FLAG, time_us)] = overlay.network.now_s, payload
+        excess_counts.append(core.get_status().counters.excess_frame_count)
+    assert excess_counts == [0, 1]
 
 
 def test_frames_of_a_publisher_that_started_during_the_pause_are_backdated() -> None:

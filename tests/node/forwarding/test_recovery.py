@@ -308,3 +308,19 @@ def test_repeated_displacement_ends_no_stream_after_the_recovery_bound(delay_s, 
     network.pause_process(2, pause_s)
     network.run_for(4.0)
     assert sink.refusal is None or sink.close_time_s < deadline_s
+
+
+@pytest.mark.parametrize("release_delay_s", [1.2, 1.5, 1.6])  # Otherwise, the stream ends after 1.68 s.
+def test_repair_uses_a_reservation_that_becomes_free_before_the_end(release_delay_s):
+    """The more watched channel fills link 2/3 until `release_delay_s` after the fault."""
+    channels = [msgspec.structs.replace(CHANNEL, name=f"video-{index}", bitrate_kbps=400) for index in range(2)]
+    parents = {1: (0, 0), 2: (0, 0), 3: (1, 2), EDGE: (0, 0)}
+    overlay = start_overlay([parents, parents | {3: (2, 2)}], channels, AMPLE_KBPS)
+    overlay.set_plan(overlay.routes, dict.fromkeys(get_route_links(overlay.routes), AMPLE_KBPS) | {(2, 3): 700})
+    sink, other_sink = overlay.add_viewer(3, 0), overlay.add_viewer(3, 1, viewer_count=9)
+    overlay.network.run_for(2.0)
+    overlay.network.isolate_node(1, 9.0)
+    overlay.network.run_for(release_delay_s)
+    overlay.remove_viewer(other_sink)
+    overlay.network.run_for(2.0)
+    assert sink.refusal is None and sink.frame_time_s > overlay.network.now_s - 0.4

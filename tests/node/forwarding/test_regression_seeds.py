@@ -24,4 +24,4 @@ def test_outages_meet_every_deadline(seed):
 
 @pytest.mark.parametrize("seed", [3080, 4260, 5228, 5402, 6608, 200696, 204578, 211742])
 def test_moves_do_not_prolong_a_catch_up(seed):
-    run_schedule(seed, allows_backlog=True)
+    run_schedule(seed, allows_backlog=seed in BACKLOG_SEEDS)

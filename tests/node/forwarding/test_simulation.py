@@ -20,7 +20,8 @@ from tests.support.forwarding.schedules import run_schedule, run_tight_moves
 SCHEDULE_COUNT = 500
 OUTAGE_SCHEDULE_COUNT = 40
 TIGHT_MOVE_SCHEDULE_COUNT = 6
-BACKLOG_SEEDS = 12, 44, 138, 288, 302, 5330760  # They show Q1, and must keep every other promise.
+# They show Q1, and must keep every other promise.
+BACKLOG_SEEDS = 12, 44, 138, 288, 302, 3080, 5228, 5402, 200696, 5330760
 
 
 @pytest.fixture(autouse=True)

@@ -552,6 +552,23 @@ def test_new_parent_does_not_replay_a_hole_that_no_viewer_waits_for(is_move, mon
     assert overlay.get_process(0).core.get_status().counters.replayed_frame_count < 45
 
 
+@pytest.mark.parametrize("is_move", [False, True])
+def test_excess_frames_leave_no_hole_for_a_new_parent_to_replay(is_move):
+    limits_kbps = {(0, 1): compute_limit_kbps(VIDEO_CHANNEL), (1, 2): AMPLE_KBPS, (0, 2): AMPLE_KBPS}
+    overlay = create_overlay({1: (0, 0), 2: (1, 0)}, limits_kbps, [VIDEO_CHANNEL])
+    (sink,) = add_viewers(overlay, [(2, 0)])
+    for size_factor, duration_s in ((20.0, 0.04), (1.0, 2.4)):
+        overlay.size_factors[0] = size_factor
+        overlay.network.run_for(duration_s)
+    if is_move:
+        overlay.set_plan([{1: (0, 0), 2: (0, 1)}], limits_kbps)
+    else:
+        overlay.network.kill_process(1)
+    overlay.network.run_for(0.7 if is_move else 0.3)
+    assert (sink.gaps, sink.refusal) == ([], None)
+    assert overlay.get_process(0).core.get_status().counters.replayed_frame_count < 45
+
+
 def test_pause_of_the_whole_machine_causes_no_suspicion():
     overlay = create_overlay(TWO_PLANES)
     sinks = add_viewers(overlay, [(5, 0)])

@@ -359,8 +359,15 @@ def test_without_planner_majority_cut_trunk_is_repaired_within_reservations(hist
     assert history.check() == expected
 
 
-@pytest.mark.parametrize("cut_time_s", [5.15, 5.3, 5.7])
-@pytest.mark.parametrize(("free_duration_s", "expected"), [(0.2, set()), (0.7, {"interruption"})])
+@pytest.mark.parametrize(
+    ("cut_time_s", "free_duration_s", "expected"),
+    [
+        *((cut_time_s, 0.7, {"interruption"}) for cut_time_s in (5.15, 5.3, 5.7)),
+        (5.15, 0.2, set()),
+        (5.3, 0.2, {"interruption"}),  # The link is free throughout the wall-clock second of the end.
+        (5.7, 0.2, set()),
+    ],
+)
 def test_reservation_counts_only_if_it_was_free_in_time_for_a_repair(history, cut_time_s, free_duration_s, expected):
     end_time_s = cut_time_s + 1.8
     history.add_channel("sport")

@@ -23,8 +23,7 @@ _RATE_MARGIN = 1.1
 _VIDEO_BURST_S, _VIDEO_RATE_EXCESS = 1.5, 1.5
 # Times a channel's largest recorded frame. A reservation must also cover the frames that a short run did not play.
 _RECORDED_BURST_MARGIN = 2.0
-# A refused repair is repeated within this time. A reservation that becomes free later cannot prevent a stream's end.
-_REPAIR_RETRY_S = 0.5
+_REPAIR_RETRY_S = 0.5  # A refused repair is repeated within this time.
 
 
 class Capacity(Enum):
@@ -71,8 +70,18 @@ def find_feasible_path(
     capacity: Capacity,
 ) -> list[int] | None:
     """Return nodes from the origin to `edge` that avoid `outages`, over existing subscriptions and new branches."""
-    second = round(time_s - _REPAIR_RETRY_S, 1) if capacity is Capacity.RESERVED else math.floor(time_s)
-    topology, usage = observations.topology, _measure_usage(observations, second)
+    start_times_s: list[float] = [math.floor(time_s)]
+    if capacity is Capacity.RESERVED:
+        start_times_s.append(round(time_s - _REPAIR_RETRY_S, 1))
+    usages = (_measure_usage(observations, each) for each in start_times_s)
+    paths = (_search_path(observations, channel, edge, usage, outages, capacity) for usage in usages)
+    return next(filter(None, paths), None)
+
+
+def _search_path(
+    observations: Observations, channel: int, edge: int, usage: _Usage, outages: tuple[Outage, ...], capacity: Capacity
+) -> list[int] | None:
+    topology = observations.topology
     required_kbps, taken_kbps = _compute_required_kbps(observations, [channel]), usage.taken_kbps[capacity]
     unavailable_nodes = {node for outage in outages for node in outage.unavailable_nodes}
     cut_trunks = {trunk for outage in outages for trunk in outage.trunks if trunk[0] != trunk[1]}
