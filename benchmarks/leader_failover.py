@@ -75,9 +75,6 @@ class SimulatedFrontend:
     def find_leader(self) -> str | None:
         return next((link.name for link in self._links if link.is_leader(self._clock.get_time_s())), None)
 
-    def get_epoch_age_s(self) -> None:
-        return None
-
     def get_epoch(self) -> int:
         return self.epoch
 

@@ -7,8 +7,7 @@
   does so only if the proposer's vote says that it was not saved, because a replica can also learn late of an epoch that was in force.
 - **Rejected.** Discarding the proposal changes the rules that safety depends on. The frontends' epochs are unknown to a leader that has just healed.
 - **Cost.** One entry with a table of links. A replica of an earlier release ignores it, and keeps the higher figure.
-- **Second fix.** Frontends report the age of their epoch. Without that vote, a leader that has applied its last entry late takes the earliest time at which a
-  frontend received it. It waits up to 0.5 s for their reports before its first proposal. The entry also has the previous topology, if that differs.
-- **Open.** The error remains if the proposer does not vote, and no frontend that held the previous epoch reports within that time. If only a frontend that was
-  itself cut off reports, an epoch that was in force elsewhere counts as late.
+- **Open.** The error remains if the proposer has restarted or does not vote, if the epoch changes the topology, or if another replica proposes the next one.
+- **Undone.** A second fix took the time at which the frontends had received the epoch, and corrected a killed proposer's bill. It delayed a leader's first epoch
+  after an outage by up to 0.5 s, and by reading would bill an epoch as late if only a cut-off frontend reported. A delayed repair is the worse bug.
 - **Test.** `tests/end_to_end/test_bill_of_late_epoch.py`.

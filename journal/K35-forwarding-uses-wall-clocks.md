@@ -38,7 +38,7 @@ Ended streams in 30 simulated outages for each row, with a step of -0.7 s, on th
 | 5, 1.1 s | 2 | 24 | 1 |
 | 5, 1.2 s | 3 | 28 | 3 |
 
-The last column is the same for steps of -0.3, -1 and -3 s. Why two rows exceed the count without a step was not traced.
+The last column is the same for steps of -0.3, -1 and -3 s. Why two rows exceed the count without a step was not traced. A model's review found that excess for batches of 3 and outages of 0.95 and 1.0 s too: 19 of 60 against 7. It stays open.
 
 **Test.** The tests with clock offsets or steps in `tests/planning/test_long_paths.py`, `tests/node/viewers/test_clock_steps.py` and
 `tests/node/forwarding/test_origin_clocks.py`. The last replaces an expected failure that gave only the estimator its frames, and so had no announcement.

@@ -2,7 +2,6 @@ import dataclasses
 from datetime import UTC, datetime
 from types import SimpleNamespace
 
-import msgspec
 import numpy as np
 import pytest
 from hypothesis import given, settings
@@ -12,7 +11,7 @@ from msgspec.structs import replace
 from relaytree.consensus.log import Log, create_initial_snapshot
 from relaytree.controller.admin import drains
 from relaytree.controller.admin.bill_report import BillQuery, create_bill_report
-from relaytree.controller.admin.billed_log import BilledLog, _LateSave, _Payload, _record_entry, replay_log
+from relaytree.controller.admin.billed_log import BilledLog, replay_log
 from relaytree.controller.admin.ledger import MAX_INTERVAL_COUNT, MAX_MONTH_COUNT, Ledger
 from relaytree.controller.admin.live_demand import select_present_pairs
 from relaytree.controller.admin.topology_changes import list_differences, merge_topology
@@ -148,15 +147,6 @@ def test_drain_is_unsafe_until_the_receivers_have_confirmed_and_moved():
     assert describe_traffic(epoch=7) == "far-1 did not yet confirm epoch 8"
     assert "did not yet move" in describe_traffic(epoch=8, detoured_channels=[0])
     assert describe_traffic(epoch=8) is None
-
-
-def test_delay_of_a_late_topology_change_is_billed_at_the_previous_prices():
-    plan, ledger = create_plan(2, {(0, 1): 1000}), Ledger()
-    topology = replace(TOPOLOGY, trunks=tuple(replace(each, price_per_mbps=40.0) for each in TOPOLOGY.trunks))
-    data = msgspec.msgpack.encode(_Payload(b"", None, 10.0, None, _LateSave(2, 9.0, plan.links.tobytes(), TOPOLOGY)))
-    payload = msgspec.msgpack.decode(data, type=_Payload)
-    _record_entry(ledger, NEW_YEAR_S + 10, payload, dataclasses.replace(plan, topology=topology))
-    assert ledger.intervals["costs_s"].sum() == pytest.approx(9 * 4.0 + 40.0)
 
 
 async def record_log(payloads: list[bytes], wall_times_s: list[float]) -> Log:

@@ -16,7 +16,7 @@ NETWORK = SmallNetwork(["origin,studio,origin,100", "far-1,far,edge,100"], ["stu
 deployment = NETWORK.create_fixture()
 
 
-@pytest.mark.parametrize("is_leader_killed", [False, True])
+@pytest.mark.parametrize("is_leader_killed", [False, pytest.param(True, marks=pytest.mark.xfail(reason="DC1"))])
 async def test_outage_is_billed_at_the_rate_of_the_epoch_in_force(deployment: Deployment, is_leader_killed) -> None:
     async def fetch_bill() -> dict:
         await operator.run_command("undrain", "node:far-1")  # Saves an epoch.

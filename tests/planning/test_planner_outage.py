@@ -188,12 +188,13 @@ def assert_pairs_join_after_heal(
     lost_nodes: list[int],
     lost_trunks: list[tuple[int, int]],
     is_epoch_delivered: bool,
+    loses_leader_contact: bool = False,
 ) -> None:
     overlay = start_overlay(driver.settle(0))
     sinks = request_pairs(overlay, pairs)
     play_partition(driver, overlay, lost_nodes, lost_trunks, 5.0, 5.0 if is_epoch_delivered else 60.0)
     assert any(sink.refusal for sink in sinks.values())
-    for node in () if is_epoch_delivered else lost_nodes:
+    for node in lost_nodes if loses_leader_contact else ():
         overlay.network.processes[node].core.set_leader_contact(False)
     assert list(request_pairs(overlay, pairs)) == pairs
 
@@ -241,7 +242,7 @@ def test_lost_main_standby_regains_every_pair_with_its_old_epoch() -> None:
     standby = int(driver.settle(0).backup_parents[0, 5])
     driver.set_viewers(pairs := [(channel, standby) for channel in range(CHANNEL_COUNT)], 1)
     driver.settle()
-    assert_pairs_join_after_heal(driver, pairs, [standby], [], is_epoch_delivered=False)
+    assert_pairs_join_after_heal(driver, pairs, [standby], [], is_epoch_delivered=False, loses_leader_contact=True)
 
 
 def test_lost_main_standby_joins_after_the_heal_with_its_old_epoch() -> None:

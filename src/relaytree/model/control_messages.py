@@ -109,7 +109,6 @@ class FrontendState(_Message):
     held_epochs: list[tuple[Counter, str]] = []  # The epoch and hash of the frontend, or a node, when it connected.
     requires_epochs: bool = False  # The leader is silent, so this planner sends saved epochs even as a follower.
     has_node_contact: bool = True  # A node has just sent a message. Without an epoch, `connections` omits that node.
-    epoch_age_s: float | None = None  # Since `epoch` replaced its predecessor here. None: the frontend lacked that one.
 
 
 class StartRequest(_Message):

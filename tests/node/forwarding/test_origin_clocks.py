@@ -35,6 +35,13 @@ def test_backward_step_among_lost_frames_ends_no_stream(batch_size, outage_durat
     assert time_s > network.now_s - 0.3 and time_s - send_time_s < CHANNEL.delay_bound_ms / 1000
 
 
+@pytest.mark.parametrize(
+    "step_s", [0, pytest.param(-0.7, marks=pytest.mark.xfail(reason="K35", raises=AssertionError))]
+)
+def test_backward_step_in_an_outage_of_one_second_ends_no_stream_of_short_batches(step_s):
+    test_backward_step_among_lost_frames_ends_no_stream(3, 1.0, step_s)
+
+
 @pytest.mark.parametrize("clock_offset_s", [0, -0.4, -0.5, -0.7, -2, 0.6])
 @pytest.mark.parametrize("is_handover", [False, True])
 def test_change_to_an_origin_with_an_offset_clock_ends_no_stream(is_handover, clock_offset_s):

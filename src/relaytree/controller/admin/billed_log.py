@@ -6,7 +6,7 @@ import math
 import time
 from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
-from typing import NamedTuple, TypeVar
+from typing import TypeVar
 
 import msgspec
 import numpy as np
@@ -19,7 +19,7 @@ from relaytree.controller.admin.ledger import Ledger
 from relaytree.controller.admin.live_demand import get_live_demand
 from relaytree.controller.planner.replica import PlannerReplica
 from relaytree.controller.planner.report_table import DemandRows
-from relaytree.controller.timing import BATCH_DELAY_S, FRONTEND_SILENCE_TIMEOUT_S, LEADER_SILENCE_TIMEOUT_S
+from relaytree.controller.timing import FRONTEND_SILENCE_TIMEOUT_S
 from relaytree.model.directives import EVENT_LEAD_TIME_S
 from relaytree.model.errors import InputError
 from relaytree.model.lost_epochs import EpochLoss, EpochSkip
@@ -27,7 +27,6 @@ from relaytree.model.node_plan import NO_NODE
 from relaytree.model.plan import (
     LINK_DTYPE,
     Plan,
-    Table,
     compute_pair_keys,
     compute_table_keys,
     find_keys,
@@ -35,7 +34,6 @@ from relaytree.model.plan import (
     iterate_used_parents,
 )
 from relaytree.model.plan_delta import ENTRY_VERSION, apply_delta, decode_delta
-from relaytree.model.topology import Topology
 from relaytree.planning.bill import LinkPricing
 
 MIN_SHARE_INTERVAL_S = 2.0
@@ -51,15 +49,6 @@ class _LateSave(msgspec.Struct, frozen=True, array_like=True):
     epoch: int
     delay_s: float
     previous_links: bytes  # `Plan.links`. A replica that starts from a snapshot of `epoch` lacks them.
-    previous_topology: Topology | None = None  # None: unchanged.
-
-
-class _AppliedEntry(NamedTuple):
-    epoch: int
-    time_s: float  # Monotonic.
-    is_first_save: bool  # No earlier leader has reported `epoch` as saved.
-    previous_links: Table
-    previous_topology: Topology | None  # None: unchanged.
 
 
 class _Payload(msgspec.Struct, frozen=True, array_like=True):
@@ -89,7 +78,7 @@ class BilledLog:
         self._ledger_thread = ThreadPoolExecutor(1, "ledger")
         self._charge: asyncio.Future[None] | None = None
         self._unsaved_shares: bytes | None = None
-        self._applied_entry: _AppliedEntry | None = None  # The last one.
+        self._late_save: _LateSave | None = None  # Of the last applied entry.
         # The monotonic time at which the last entry was proposed. It arrives much later at a paused or cut-off replica.
         self._proposal_time_s = math.inf
 
@@ -101,8 +90,9 @@ class BilledLog:
 
     async def propose(self, epoch: int, payload: bytes) -> object | None:
         shares, self._unsaved_shares = self._unsaved_shares, None
-        late_save = await self._find_late_save(epoch - 1)
-        entry = _Payload(payload, shares, self._get_proposal_age_s(), self._replica.epoch_loss, late_save)
+        if (elapsed_s := self._log.get_last_entry_age_s()) is not None:
+            elapsed_s = max(elapsed_s, time.monotonic() - self._proposal_time_s)
+        entry = _Payload(payload, shares, elapsed_s, self._replica.epoch_loss, self._late_save)
         return await self._log.propose(epoch, msgspec.msgpack.encode(entry))
 
     async def read_ledger(self, function: Callable[[Ledger, Plan], Result]) -> Result:
@@ -120,7 +110,7 @@ class BilledLog:
         self._proposal_time_s = min(self._proposal_time_s + elapsed_s, time.monotonic())
         async with self._ledger_lock:
             await self._replica.apply_entry(msgspec.structs.replace(entry, payload=payload.delta))
-            self._applied_entry = self._create_applied_entry(previous_plan)
+            self._late_save = self._find_late_save(previous_plan)
             await self._finish_charge()
             arguments = self._ledger, entry.time_s, payload, previous_plan
             self._charge = asyncio.get_running_loop().run_in_executor(self._ledger_thread, _record_entry, *arguments)
@@ -155,40 +145,13 @@ class BilledLog:
         self._unsaved_shares = None
         await self._replica.handle_leadership(is_leader)
 
-    async def _find_late_save(self, epoch: int) -> _LateSave | None:
-        """Return the delay with which the last entry, `epoch`, came into force, unless it is short or unknown."""
-        applied, age_s = self._applied_entry, self._get_proposal_age_s()
-        if applied is None or applied.epoch != epoch or age_s is None:
+    def _find_late_save(self, previous_plan: Plan | None) -> _LateSave | None:
+        plan, delay_s = self._replica.saved.plan, time.monotonic() - self._proposal_time_s
+        if plan is None or previous_plan is None or plan.topology is not previous_plan.topology:
+            return None  # The prices of `previous_plan` may differ.
+        if delay_s < _MIN_LATE_SAVE_DELAY_S or not self._log.is_first_saved_in_term(plan.epoch):
             return None
-        proposal_time_s, start_time_s = time.monotonic() - age_s, applied.time_s
-        if start_time_s - proposal_time_s >= _MIN_LATE_SAVE_DELAY_S and not applied.is_first_save:
-            # This replica may only have learned late of an epoch that was in force.
-            start_time_s = min(start_time_s, await self._wait_for_epoch_start_s(epoch))
-        if (delay_s := start_time_s - proposal_time_s) < _MIN_LATE_SAVE_DELAY_S:
-            return None
-        return _LateSave(epoch, delay_s, applied.previous_links.tobytes(), applied.previous_topology)
-
-    async def _wait_for_epoch_start_s(self, epoch: int) -> float:
-        """Return the monotonic time at which the first frontend received `epoch`, or -inf if that is unknown."""
-        deadline_s, frontends = time.monotonic() + LEADER_SILENCE_TIMEOUT_S, self._replica.frontends.values()
-        while time.monotonic() < deadline_s:
-            epochs = {each.reported_epoch for each in frontends if not each.is_silent(FRONTEND_SILENCE_TIMEOUT_S)}
-            if epochs and min(epochs) >= epoch:
-                break
-            await asyncio.sleep(BATCH_DELAY_S)
-        times_s = (each.epoch_start_time_s for each in frontends if each.reported_epoch == epoch)
-        return min(filter(math.isfinite, times_s), default=-math.inf)
-
-    def _get_proposal_age_s(self) -> float | None:
-        age_s = self._log.get_last_entry_age_s()
-        return None if age_s is None else max(age_s, time.monotonic() - self._proposal_time_s)
-
-    def _create_applied_entry(self, previous_plan: Plan | None) -> _AppliedEntry | None:
-        if (plan := self._replica.saved.plan) is None or previous_plan is None:
-            return None
-        topology = None if plan.topology is previous_plan.topology else previous_plan.topology
-        is_first_save = self._log.is_first_saved_in_term(plan.epoch)
-        return _AppliedEntry(plan.epoch, time.monotonic(), is_first_save, previous_plan.links, topology)
+        return _LateSave(plan.epoch, delay_s, previous_plan.links.tobytes())
 
     def _encode_ledger(self) -> asyncio.Future[bytes]:
         return asyncio.get_running_loop().run_in_executor(self._ledger_thread, self._ledger.encode)
@@ -264,8 +227,7 @@ def _record_entry(ledger: Ledger, time_s: float, payload: _Payload, previous_pla
     if late_save is not None and previous_plan is not None and late_save.epoch == previous_plan.epoch and elapsed_s:
         links, delay_s = np.frombuffer(late_save.previous_links, LINK_DTYPE), min(late_save.delay_s, elapsed_s)
         elapsed_s -= delay_s
-        topology = late_save.previous_topology or previous_plan.topology
-        plan_in_force = dataclasses.replace(previous_plan, epoch=late_save.epoch - 1, links=links, topology=topology)
+        plan_in_force = dataclasses.replace(previous_plan, epoch=late_save.epoch - 1, links=links)
         ledger.charge_until(time_s - elapsed_s, plan_in_force, delay_s)
     ledger.charge_until(time_s, previous_plan, elapsed_s)
     if payload.channel_shares is not None:

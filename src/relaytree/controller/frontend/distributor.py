@@ -45,7 +45,6 @@ class Distributor:
 
     def __init__(self) -> None:
         self.builder: UpdateBuilder | None = None
-        self.epoch_start_time_s: float | None = None  # The monotonic time at which `epoch` replaced its predecessor.
         self.skip = EpochSkip()  # The latest one up to `epoch`.
         self.signed_credentials: SignedCredentials | None = None
         self.sessions: dict[int, NodeSession] = {}
@@ -90,7 +89,6 @@ class Distributor:
             return
         if not delta.is_snapshot and delta.epoch != self.epoch + 1:
             raise PlanDeltaError(f"the delta of epoch {delta.epoch} does not follow epoch {self.epoch}")
-        self.epoch_start_time_s = time.monotonic() if delta.epoch == self.epoch + 1 else None
         affected_nodes = self.builder.apply_delta(delta, epoch_hash) - self.waiting_nodes
         # Waiting nodes come last, so that their parents have the epoch when they retry.
         nodes = [*affected_nodes & self.sessions.keys(), *self.waiting_nodes]

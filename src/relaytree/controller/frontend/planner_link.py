@@ -37,8 +37,6 @@ _logger = structlog.get_logger()
 class PlannerLinkListener(Protocol):
     def get_epoch(self) -> int: ...
 
-    def get_epoch_age_s(self) -> float | None: ...
-
     def handle_planner_connection(self, link: "PlannerLink") -> None:
         """Queue the frontend's whole state on `link`."""
 
@@ -113,7 +111,7 @@ class PlannerLink:
             state.reports, *other_batches = _split_reports(state.reports)
             for message in (state, *(FrontendState(0, reports=reports) for reports in other_batches)):
                 message.epoch, message.requires_epochs = self._listener.get_epoch(), self._requires_epochs
-                message.has_node_contact, message.epoch_age_s = self.has_node_contact, self._listener.get_epoch_age_s()
+                message.has_node_contact = self.has_node_contact
                 self.connection.send(message)
 
     async def _run_connection(self) -> None:

@@ -2,7 +2,6 @@
 
 import asyncio
 import itertools
-import time
 from collections.abc import Awaitable, Callable
 from dataclasses import dataclass
 from functools import partial
@@ -216,10 +215,6 @@ class Frontend:
 
     def get_epoch(self) -> int:
         return self.distributor.epoch
-
-    def get_epoch_age_s(self) -> float | None:
-        start_time_s = self.distributor.epoch_start_time_s
-        return None if start_time_s is None else time.monotonic() - start_time_s
 
     def handle_planner_connection(self, link: PlannerLink) -> None:
         assert link.connection is not None

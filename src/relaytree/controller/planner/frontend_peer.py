@@ -1,8 +1,6 @@
 """A planner replica's connection from one frontend. The leader sends it saved epochs and answers its start requests."""
 
 import asyncio
-import math
-import time
 from collections.abc import Callable
 
 from relaytree.controller.clock import StallAwareClock
@@ -37,8 +35,6 @@ class FrontendPeer:
         self.connection = connection
         self.epoch: int | None = None  # The latest epoch that the frontend holds or was sent.
         self.has_node_contact = False  # As in the latest `FrontendState`.
-        # Its latest `FrontendState.epoch`, and the monotonic time at which it received that; inf if that is unknown.
-        self.reported_epoch, self.epoch_start_time_s = 0, math.inf
         self._saved, self._planning, self._clock = saved, planning, clock
         self._start_request: StartRequest | None = None
         self._requires_epochs = False
@@ -89,15 +85,8 @@ class FrontendPeer:
             if self.epoch is None or message.requires_epochs:
                 self._may_send_entries.set()
             self.epoch = max(self.epoch or 0, message.epoch)
-            self._record_epoch_start(message)
             handle_state(message)
             await asyncio.sleep(0)  # A backlog of batches must not delay the epoch log's heartbeats.
-
-    def _record_epoch_start(self, state: FrontendState) -> None:
-        if state.epoch != self.reported_epoch:
-            self.reported_epoch, self.epoch_start_time_s = state.epoch, math.inf
-        if state.epoch_age_s is not None:  # The minimum is that of the least delayed message.
-            self.epoch_start_time_s = min(self.epoch_start_time_s, time.monotonic() - state.epoch_age_s)
 
     async def _send_entries(self) -> None:
         while True:
