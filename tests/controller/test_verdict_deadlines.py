@@ -76,6 +76,23 @@ def test_silent_origin_without_children_is_lost_in_time_for_a_failover(seed, sil
     cluster.assert_verdicts((silent_nodes, []))
 
 
+@pytest.mark.parametrize("silent_nodes", [[SUSPECT], SITE_1])
+def test_pauses_of_an_idle_origin_delay_no_later_verdict(silent_nodes):
+    """DM2."""
+    cluster = create_cluster_with_idle_origins(seed=1)
+    for _ in range(5):
+        cluster.silent_nodes.update(silent_nodes)
+        while not cluster.detector.lost_nodes:
+            assert cluster.now_s < 60
+            run_checks(cluster, STEP_S)
+        cluster.silent_nodes.clear()
+        run_checks(cluster, 1.5)
+    cluster.silent_nodes.add(SUSPECT)
+    cluster.detector.set_suspicions(SITE_2[0], [SUSPECT])
+    run_checks(cluster, 0.6)
+    assert cluster.detector.lost_nodes == {SUSPECT}
+
+
 def test_origin_with_only_silent_control_connections_is_not_lost():
     cluster = create_cluster_with_idle_origins(seed=1)
     cluster.unmanaged_nodes.add(SUSPECT)

@@ -4,10 +4,13 @@ import asyncio
 import socket
 import ssl
 import subprocess
+from datetime import datetime
 from unittest.mock import patch
 
 import aiohttp
 import pytest
+from cryptography import x509
+from cryptography.hazmat.primitives import hashes, serialization
 
 from relaytree.runtime.https_certificate import ServerCertificate
 from tests.support.fake_data_plane import FakeDataPlane, serve_fake_node
@@ -103,8 +106,18 @@ async def test_edge_attracts_no_viewers_while_its_served_certificate_is_expired(
 
     write_certificate(tmp_path / "https.pem", "rsa:2048")
     expired_pem = (tmp_path / expired_file).read_bytes()
-    with patch("relaytree.runtime.https_certificate._parse_expiry_time_s", parse_expiry_time_s):
+    with patch("relaytree.runtime.https_certificate._parse_leaf_expiry_time_s", parse_expiry_time_s):
         async with serve_fake_node(FakeDataPlane("edge-1"), certificate=certificate) as node:
             await check_availability(expired_file != "https.pem")
             write_certificate(tmp_path / "https.pem", "rsa:2048")
             await check_availability(True)
+
+
+def test_expired_cross_certificate_is_reported_but_leaves_https_valid(certificate, tmp_path):
+    """DM1."""
+    write_certificate(path := tmp_path / "https.pem", "rsa:2048")
+    key, name = serialization.load_pem_private_key(path.read_bytes(), None), x509.Name.from_rfc4514_string("CN=root")
+    builder = x509.CertificateBuilder(name, name, key.public_key(), 1, datetime(2000, 1, 1), datetime(2020, 1, 1))
+    path.write_bytes(path.read_bytes() + builder.sign(key, hashes.SHA256()).public_bytes(serialization.Encoding.PEM))
+    certificate.get_context()
+    assert certificate.is_expired() and not certificate.is_https_expired()

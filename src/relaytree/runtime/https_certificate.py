@@ -59,10 +59,10 @@ class ServerCertificate:
         return min(self.get_expiry_times_s().values()) < time.time()
 
     def is_https_expired(self) -> bool:
-        """Like `is_expired`, for the chain that HTTPS clients receive."""
-        if _parse_expiry_time_s(self._contents["https"]) >= time.time():
-            return False
-        return self.get_expiry_times_s()["https"] < time.time()
+        """Like `is_expired`, for the HTTPS leaf certificate. Clients ignore an unused part of the chain."""
+        if _parse_leaf_expiry_time_s(self._contents["https"]) < time.time():
+            self.get_context()
+        return _parse_leaf_expiry_time_s(self._contents["https"]) < time.time()
 
     def _select_path(self) -> Path:
         own_path = self._directory / HTTPS_IDENTITY_FILE
@@ -123,6 +123,11 @@ def _parse_expiry_time_s(pem: bytes) -> float:
     if not (blocks := _CERTIFICATE_PATTERN.findall(pem)):
         raise ValueError("the file has no CERTIFICATE block")
     return min(_parse_not_after_s(base64.b64decode(block)) for block in blocks)
+
+
+@functools.lru_cache(maxsize=1)
+def _parse_leaf_expiry_time_s(pem: bytes) -> float:
+    return _parse_not_after_s(base64.b64decode(_CERTIFICATE_PATTERN.findall(pem)[0]))
 
 
 def _parse_not_after_s(certificate: bytes) -> float:

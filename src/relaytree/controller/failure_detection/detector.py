@@ -80,6 +80,8 @@ class _Investigation:
     cases: list[_Case]
     prober_pings: list[ProbeState]  # They end the wait for a silent prober, and make no node lost.
     extra_probes: list[ProbeState]  # From further sites. Nothing waits for them, but a success shows a live suspect.
+    # Only a missed origin ping has started it. A verdict after so long a silence is not premature.
+    is_idle_origin_check: bool = False
     is_site_pinged: bool = False
     unawaited_nodes: frozenset[int] = frozenset()  # Their pings have long timeouts, and delay no verdict.
     returned_nodes: set[int] = field(default_factory=set)  # After another verdict, so their results are outdated.
@@ -330,6 +332,7 @@ class FailureDetector:
             suspects = candidates.setdefault(self._get_investigation_key(node), {})
             if len(suspects) < MAX_SUSPECTS_PER_INVESTIGATION:
                 suspects.setdefault((node, nodes[node].site), None)
+        suspected_keys = set(candidates)
         # An origin without viewers has no child to suspect it. Its whole site may be silent, so another site probes it.
         for node in filter(self._is_in_service, self.successor_checks.list_silent_origins()):
             suspects = candidates.setdefault(self._get_investigation_key(node), {})
@@ -338,9 +341,8 @@ class FailureDetector:
         for key, suspects in candidates.items():
             if key not in self._investigations and now_s >= self._next_investigation_times_s.get(key, 0.0):
                 self._next_investigation_times_s[key] = now_s + INVESTIGATION_INTERVAL_S * self.timeout_scale
-                self._start_investigation(
-                    key, [(source, reporter) for (source, _), reporter in suspects.items()], now_s
-                )
+                pairs = [(source, reporter) for (source, _), reporter in suspects.items()]
+                self._start_investigation(key, pairs, key not in suspected_keys, now_s)
 
     def _get_investigation_key(self, node: int) -> _InvestigationKey:
         return _InvestigationKey(self._topology.nodes[node].site, self._scales.has_long_timeouts(node))
@@ -361,7 +363,7 @@ class FailureDetector:
         ]
 
     def _start_investigation(
-        self, key: _InvestigationKey, suspects: list[tuple[int, int | None]], now_s: float
+        self, key: _InvestigationKey, suspects: list[tuple[int, int | None]], is_idle_origin_check: bool, now_s: float
     ) -> None:
         cases, pings = [], {}
         for suspect, reporter in self._random.sample(suspects, min(len(suspects), MAX_SUSPECTS_PER_INVESTIGATION)):
@@ -372,7 +374,7 @@ class FailureDetector:
         if cases:
             probers = {probe.node for case in cases for probe in case[1:] if probe is not None} - pings.keys()
             prober_pings = [self._start_ping(prober, now_s) for prober in sorted(probers)]
-            self._investigations[key] = _Investigation(now_s, pings, cases, prober_pings, [])
+            self._investigations[key] = _Investigation(now_s, pings, cases, prober_pings, [], is_idle_origin_check)
 
     def _start_case(self, prober: int, suspect: int, now_s: float, timeout_s: float = DATA_PROBE_TIMEOUT_S) -> _Case:
         start_probe = partial(self._start_data_probe, now_s=now_s, timeout_s=timeout_s)
@@ -449,7 +451,7 @@ class FailureDetector:
         if lost_nodes:
             lost_nodes |= {node for node in outcomes if outcomes[node] == ProbeOutcome.NO_ANSWER}
             lost_nodes |= outcomes.keys() & closed_nodes
-            self._record_lost_nodes(lost_nodes, now_s)
+            self._record_lost_nodes(lost_nodes, now_s, may_be_premature=not investigation.is_idle_origin_check)
             self._pending_site_pings |= {ping: lost_nodes for ping in pings.values() if not ping.is_complete}
 
     def _evaluate_pending_site_pings(self, now_s: float) -> None:
@@ -458,9 +460,10 @@ class FailureDetector:
             if is_verdict_current and ping.outcome == ProbeOutcome.NO_ANSWER and self._is_in_service(ping.node):
                 self._record_lost_nodes({ping.node}, now_s)
 
-    def _record_lost_nodes(self, nodes: set[int], now_s: float) -> None:
+    def _record_lost_nodes(self, nodes: set[int], now_s: float, may_be_premature: bool = True) -> None:
         self._node_verdict_time_s = now_s
-        self._scales.record_verdict({*nodes - self._router.closed_nodes}, now_s)
+        if may_be_premature:
+            self._scales.record_verdict({*nodes - self._router.closed_nodes}, now_s)
         self.set_lost(self.lost_nodes | nodes, self.lost_trunks)
 
     def _start_trunk_checks(self, now_s: float) -> None:
