@@ -1,6 +1,7 @@
 """A channel stays at its working origin if the other one has a fault that no stream has revealed."""
 
 import asyncio
+import signal
 
 import pytest
 
@@ -50,3 +51,13 @@ async def test_stall_causes_no_failover_to_an_origin_that_has_just_become_silent
     await asyncio.sleep(0.4)
     broadcast.silent_origins = set()
     await assert_main_origin_continues(broadcast)
+
+
+@pytest.mark.xfail(reason="DM3")
+async def test_failover_to_an_origin_that_has_just_paused_twice_ends_no_stream(cluster, broadcast) -> None:
+    await asyncio.sleep(1)  # Until the planner knows the backup's publisher.
+    for signal_number in (signal.SIGSTOP, signal.SIGCONT) * 2:
+        cluster.signal_process("backup", signal_number)
+        await asyncio.sleep(0.5)
+    cluster.signal_process("main", signal.SIGKILL)
+    await broadcast.assert_takeover("backup", expected_gap_count=1)
