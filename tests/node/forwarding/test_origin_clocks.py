@@ -13,9 +13,7 @@ from tests.support.forwarding.overlay import DEFAULT_CHANNEL, Overlay, compute_l
 CHANNEL = replace(DEFAULT_CHANNEL, fps=30, bitrate_kbps=3000, keyframe_ratio=1)
 
 
-@pytest.mark.parametrize("step_s", [0, -0.3, -0.7, -3])
-@pytest.mark.parametrize(("batch_size", "outage_duration_s"), [(1, 0.9), (3, 1.1), (3, 1.2), (5, 0.6), (5, 1.0)])
-def test_backward_step_among_lost_frames_ends_no_stream(batch_size, outage_duration_s, step_s):
+def start_batched_stream(batch_size):
     overlay = Overlay(4, [CHANNEL])
     overlay.set_plan([{1: (0, 0), 2: (1, 1), 3: (2, 2)}], compute_limit_kbps(CHANNEL))
     network, origin = overlay.network, overlay.get_process(0)
@@ -26,6 +24,14 @@ def test_backward_step_among_lost_frames_ends_no_stream(batch_size, outage_durat
         network.schedule(time_s, origin, partial(overlay.send_frame, origin, 0, False))
     sink = overlay.add_viewer(3)
     network.run_for(3)
+    return overlay, sink
+
+
+@pytest.mark.parametrize("step_s", [0, -0.3, -0.7, -3])
+@pytest.mark.parametrize(("batch_size", "outage_duration_s"), [(1, 0.9), (3, 1.1), (3, 1.2), (5, 0.6), (5, 1.0)])
+def test_backward_step_among_lost_frames_ends_no_stream(batch_size, outage_duration_s, step_s):
+    overlay, sink = start_batched_stream(batch_size)
+    network, origin = overlay.network, overlay.get_process(0)
     network.isolate_node(1, outage_duration_s)
     network.run_for(0.3)
     origin.wall_clock_offset_s += step_s
@@ -58,3 +64,12 @@ def test_change_to_an_origin_with_an_offset_clock_ends_no_stream(is_handover, cl
     overlay.network.run_for(4)
     assert [sink.refusal for sink in sinks] == [None] * len(sinks)
     assert min(sink.frame_time_s for sink in sinks) > overlay.network.now_s - 0.3
+
+
+@pytest.mark.parametrize("step_s", [0, pytest.param(-0.7, marks=pytest.mark.xfail(reason="DL1", strict=True))])
+def test_backward_step_during_a_pause_of_the_origin_ends_no_stream(step_s):
+    overlay, sink = start_batched_stream(3)
+    overlay.network.pause_process(0, 1.2)
+    overlay.get_process(0).wall_clock_offset_s += step_s
+    overlay.network.run_for(5)
+    assert sink.refusal is None and sink.frame_time_s > overlay.network.now_s - 0.3
