@@ -39,3 +39,9 @@ directly after the third source's answer passed it too, but can delay a raised p
 
 **Another failed attempt.** A release that does not wait for the refill of the paused sender's token bucket planned the last raise after 1.32 s instead of 1.46 s.
 The simulated stream still ended after 1.59 s.
+
+## Third fix
+
+[DK1](DK1-replay-outlasts-its-stream.md)'s fix changed the timing of `test_pause_with_a_slow_verdict_ends_no_stream`, which then failed at 0.9 s. An epoch cancelled the pending
+repair because it raised the limit of the primary parent, although that parent already had the subscription and could not be asked. Such a raise no longer counts.
+Of 72 pauses with verdicts after 0.85 to 0.95 s, 1 ended a stream before DK1's fix, 3 with it, and none now. At 1.05 s, 2 of 24 do.

@@ -255,6 +255,8 @@ class UpstreamManager:
             return False
         for parent in rows.keys() & parents:
             link, min_raise_kbps = node.incoming_links.get(parent), _MIN_RAISE_SHARE * candidate.rate_kbps
+            if link is not None and candidate.channel.index in link.upstreams:
+                continue  # That link has admitted the channel, so its limit is not what the repair lacks.
             if link is None or rows[parent].limit_kbps > link.row.limit_kbps + min_raise_kbps:  # The former row.
                 return False
         return True
