@@ -43,6 +43,9 @@ async def test_outage_is_billed_at_the_rate_of_the_epoch_in_force(deployment: De
         if is_leader_killed:
             deployment.kill_process(status["leader"])
         await asyncio.sleep(20)
+        if not is_leader_killed:  # Two followers could elect one of them without the proposer, as in the other case.
+            os.killpg(deployment.get_pid(followers[0]), signal.SIGCONT)
+            await deployment.wait_until_ready(status["leader"], followers[0])
         for name in followers:
             os.killpg(deployment.get_pid(name), signal.SIGCONT)
         await deployment.wait_until_ready(*followers)
