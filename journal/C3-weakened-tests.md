@@ -12,7 +12,7 @@
 | stream growth (C11) | A trunk of twice the bitrate | Passed 17 of 17 runs beside other load. At four keyframe phases, `end` took 1.9 to 2.0 s of the permitted 15. 81b934b had narrowed the trunk together with the growth. |
 | tight networks | No refusal | Passes at 1.2 times the capacity. At 1.5 times, 3 of 30 seeds refuse briefly (K10). |
 | seeds of Y2 | No allowance for a backlog | 4 of 8 pass. The others show Q1, and run in both forms. |
-| first keyframe | The deleted test of its conformance | Passes with a viewer. A channel without one is not paced. |
+| first keyframe | The deleted test of its conformance | Expected to fail: the origin now paces that frame. The test has a viewer, because a channel without one is not paced. `test_paced_subscriptions.py` checks the delay. |
 | excess frames before a new parent | The unpatched origin | Passes, and leaves no gap. |
 | streams above their declaration | A link's floor is raised | Required at 1.5 times the bitrate. At 1.2 times, no floor rises and no frame is late after the first second. |
 | idle cluster | No probe but the trunk checks of N11, counted for each trunk | Passes. |

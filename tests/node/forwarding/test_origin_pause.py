@@ -18,6 +18,7 @@ def create_overlay() -> Overlay:
     return overlay
 
 
+@pytest.mark.xfail(reason="K41", strict=True, raises=AssertionError)
 def test_first_keyframe_of_real_video_conforms_before_it_is_measured() -> None:
     overlay, excess_counts = create_overlay(), []
     overlay.network.run_for(1.0)
