@@ -8,5 +8,6 @@
 - **Fix.** A deferral also ends when the channel has advanced 1.3 s beyond the first missing frame, by the declared frame rate. That requires no clock and no message.
 - **Cost.** Replays on thin links finish less often. Of 768 simulated repairs over 2 to 7 hops with 15 to 50% of spare rate, 92 ended before and none does now.
   Those with a gap marker rose from 282 to 476. These simulations have no planner, which would grant rate for the replay.
+- **Limit.** A stream below its declared frame rate reaches that count later, and can still end. Moves are exempt, because they permit no gap.
 - **Failed attempt.** Subtracting a frame's wait at earlier hops from its wait at later ones left 94 ended.
 - **Test.** `tests/node/forwarding/test_deferral_deadline.py`.

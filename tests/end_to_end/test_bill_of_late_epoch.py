@@ -16,8 +16,13 @@ NETWORK = SmallNetwork(["origin,studio,origin,100", "far-1,far,edge,100"], ["stu
 deployment = NETWORK.create_fixture()
 
 
-@pytest.mark.parametrize("is_leader_killed", [False, pytest.param(True, marks=pytest.mark.xfail(reason="DC1"))])
-async def test_outage_is_billed_at_the_rate_of_the_epoch_in_force(deployment: Deployment, is_leader_killed) -> None:
+@pytest.mark.parametrize(
+    ("is_leader_killed", "is_resume_simultaneous"),
+    [(False, False), *(pytest.param(each, True, marks=pytest.mark.xfail(reason="DC1")) for each in (False, True))],
+)
+async def test_outage_is_billed_at_the_rate_of_the_epoch_in_force(
+    deployment: Deployment, is_leader_killed, is_resume_simultaneous
+) -> None:
     async def fetch_bill() -> dict:
         await operator.run_command("undrain", "node:far-1")  # Saves an epoch.
         return await operator.fetch_json("bill")
@@ -43,7 +48,7 @@ async def test_outage_is_billed_at_the_rate_of_the_epoch_in_force(deployment: De
         if is_leader_killed:
             deployment.kill_process(status["leader"])
         await asyncio.sleep(20)
-        if not is_leader_killed:  # Two followers could elect one of them without the proposer, as in the other case.
+        if not is_resume_simultaneous:  # Two followers can elect one of them without the proposer.
             os.killpg(deployment.get_pid(followers[0]), signal.SIGCONT)
             await deployment.wait_until_ready(status["leader"], followers[0])
         for name in followers:

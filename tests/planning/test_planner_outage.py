@@ -199,17 +199,17 @@ def assert_pairs_join_after_heal(
     assert list(request_pairs(overlay, pairs)) == pairs
 
 
-@pytest.mark.parametrize("is_epoch_delivered", [True, False])
+@pytest.mark.parametrize(("is_epoch_delivered", "loses_leader_contact"), [(True, False), (False, False), (False, True)])
 @pytest.mark.parametrize(
     ("lost_nodes", "lost_trunks"),
     [([5], []), ([9, 10, 11, 12], []), ([*range(5, 13)], []), ([], [(2, 3), (3, 2)])],
     ids=["edge", "leaf_site", "two_sites", "only_trunk"],
 )
 def test_edges_that_an_epoch_declared_lost_join_after_the_heal(
-    lost_nodes: list[int], lost_trunks: list[tuple[int, int]], is_epoch_delivered: bool
+    lost_nodes: list[int], lost_trunks: list[tuple[int, int]], is_epoch_delivered: bool, loses_leader_contact: bool
 ) -> None:
     driver, pairs = create_random_demand(random.Random(0)), [(0, edge) for edge in EDGES]
-    assert_pairs_join_after_heal(driver, pairs, lost_nodes, lost_trunks, is_epoch_delivered)
+    assert_pairs_join_after_heal(driver, pairs, lost_nodes, lost_trunks, is_epoch_delivered, loses_leader_contact)
 
 
 def test_heal_headroom_precedes_the_unused_rate_of_departed_channels() -> None:

@@ -105,6 +105,7 @@ class FrameSource(msgspec.Struct, eq=False):
     start_time_s: float = -math.inf  # On the monotonic clock. None of its frames reached the machine earlier.
     takeover_time_s: float = -math.inf  # When its retained frames were last published. The caller sets it.
     stall_time_s: float = math.inf  # Without another frame, it counts as stalled from then on. The caller sets it.
+    clock_read_time_s: float = math.inf  # Just before the latest frame's origin time was read. The caller sets it.
     waiting_count: int = 0
     numbered_count: int = 0
     last_sequence: int | None = None

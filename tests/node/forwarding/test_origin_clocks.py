@@ -66,7 +66,7 @@ def test_change_to_an_origin_with_an_offset_clock_ends_no_stream(is_handover, cl
     assert min(sink.frame_time_s for sink in sinks) > overlay.network.now_s - 0.3
 
 
-@pytest.mark.parametrize("step_s", [0, pytest.param(-0.7, marks=pytest.mark.xfail(reason="DL1", strict=True))])
+@pytest.mark.parametrize("step_s", [0, -0.7])
 def test_backward_step_during_a_pause_of_the_origin_ends_no_stream(step_s):
     overlay, sink = start_batched_stream(3)
     overlay.network.pause_process(0, 1.2)

@@ -329,7 +329,8 @@ class Origin:
             self._node.mark_changed(channel)
         sequence = channel.buffer.last_sequence + len(pacer.frames) + 1
         wait_s = _estimate_socket_wait_s(stream, frame.source, now_s)
-        self._update_clock_offset(stream, origin_time_us - int(now_s * 1e6), now_s)
+        read_delay_s = max(0.0, now_s - frame.source.clock_read_time_s)
+        self._update_clock_offset(stream, origin_time_us - int(now_s * 1e6), read_delay_s)
         origin_time_us = max(0, origin_time_us - int(wait_s * 1e6))
         if wait_s > REPLAY_DURATION_S:  # Resuming viewers would otherwise request a replay of the whole stall.
             self._withhold_waiting_frames(stream, origin_time_us)
@@ -386,12 +387,12 @@ class Origin:
                 delay_s = min(delay_s, pacer.compute_wait_s())
         return delay_s
 
-    def _update_clock_offset(self, stream: _Stream, offset_us: int, now_s: float) -> None:
-        """A stall between the readings of the two clocks lowers `offset_us` too, and is no step."""
+    def _update_clock_offset(self, stream: _Stream, offset_us: int, read_delay_s: float) -> None:
+        """`read_delay_s` between the readings of the two clocks lowers `offset_us` too, and is no step."""
         channel, step_us = stream.channel, stream.wall_clock_offset_us - offset_us
-        is_step = step_us > clock_steps.MIN_STEP_US and stream.wall_clock_offset_us != 0
+        is_step = step_us - read_delay_s * 1e6 > clock_steps.MIN_STEP_US and stream.wall_clock_offset_us != 0
         stream.wall_clock_offset_us = offset_us
-        if is_step and now_s >= stream.backdating_end_s:
+        if is_step:
             sequence = channel.buffer.last_sequence + 1  # The waiting frames get the new offset too.
             clock_steps.record_steps(self._node, channel, {sequence: channel.clock_steps_us.get(sequence, 0) + step_us})
 

@@ -134,7 +134,7 @@ class ChannelInput:
             publisher.flow_start_s = now_s
         if publisher is not self._selected and self._can_take_over(publisher, now_s):
             self._selected = publisher
-        publisher.frame_time_s = now_s
+        publisher.frame_time_s = publisher.source.clock_read_time_s = now_s
         publisher.frame_count += 1
         publisher.size_bytes += len(payload)
         is_keyframe = flags & KEYFRAME_FLAG != 0

@@ -187,7 +187,7 @@ def _queue_frame(
     if entry.priority is Purpose.LIVE and is_child_waiting and downstream.channel.index not in deferrals:
         excess_delay_s = max(0.0, downstream.notified_delay_ms / 1000 - _SHORT_PATH_DELAY_S)
         deadline_s = frame_range.deadline_s - _DEFERRAL_REDUCTION_FACTOR * excess_delay_s
-        if not entry.is_cutover:
+        if not entry.is_cutover and downstream.kind is not RequestKind.MOVE:
             # The child's timeout omits the delay of the detection and of each hop's request. The frame count does not.
             outage_age_s = (downstream.channel.buffer.last_sequence + 1 - frame_range.first_sequence) / fps
             deadline_s = min(deadline_s, node.clock() + REPAIR_DURATION_S - outage_age_s)
