@@ -2,7 +2,6 @@
 
 import asyncio
 
-import pytest
 from msgspec.structs import replace
 
 from relaytree.testbed.cluster.launcher import start_cluster
@@ -15,7 +14,6 @@ def compute_send_time_s(_channel: int, time_s: float) -> float:
     return max(time_s, STALL_END_S + (time_s - STALL_START_S) / BACKLOG_SPEED) if time_s > STALL_START_S else time_s
 
 
-@pytest.mark.xfail(reason="DJ1", strict=False, raises=AssertionError)
 async def test_gradual_backlog_on_an_idle_trunk_ends_no_stream(tmp_path) -> None:
     topology = create_topology({"a": 1}, [("cloud", "a", 8, 0.55)], channel_count=30, bitrate_kbps=400)
     topology = replace(topology, channels=tuple(replace(each, fps=10) for each in topology.channels))

@@ -1,6 +1,7 @@
 """Temporary rate stays within its budget, whatever the nodes request."""
 
 import pytest
+from msgspec.structs import replace
 
 from relaytree.model.rate_requests import Purpose, RateRequest
 from relaytree.model.reports import NodeReport
@@ -12,8 +13,9 @@ CHANNEL_COUNT = 30
 EXCESSIVE_KBPS = 1_000_000
 
 
-def create_driver() -> EngineDriver:
-    topology = create_topology([1], [create_trunk(0, 1), create_trunk(1, 0)], map(create_channel, range(CHANNEL_COUNT)))
+def create_driver(**channel_fields: float) -> EngineDriver:
+    channels = [replace(create_channel(index), **channel_fields) for index in range(CHANNEL_COUNT)]
+    topology = create_topology([1], [create_trunk(0, 1), create_trunk(1, 0)], channels)
     driver = EngineDriver(topology, [(channel, 1) for channel in range(CHANNEL_COUNT)])
     driver.settle(35.0)
     return driver
@@ -33,6 +35,12 @@ def measure_bills(driver: EngineDriver, requests: list[RateRequest]) -> list[flo
 def test_all_purposes_together_get_a_bounded_share_of_the_bill() -> None:
     bills = measure_bills(create_driver(), [(EXCESSIVE_KBPS, 2 * EXCESSIVE_KBPS, 3 * EXCESSIVE_KBPS)] * 20)
     assert max(bills) == pytest.approx(1 + MAX_TOTAL_SHARE, abs=0.01) == bills[-1]
+
+
+def test_scene_headroom_is_not_charged_to_the_budget_of_running_streams() -> None:
+    driver = create_driver(bitrate_kbps=400.0, fps=10.0, keyframe_ratio=6.0)
+    bills = measure_bills(driver, [(EXCESSIVE_KBPS, 0, 0)] * 10 + [(0, 0, 0)] * 10)
+    assert [max(bills), bills[-1]] == pytest.approx([1 + MAX_TOTAL_SHARE, 1], abs=0.01)
 
 
 def test_requests_of_many_links_share_the_budget() -> None:

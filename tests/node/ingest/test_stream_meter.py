@@ -71,6 +71,14 @@ def test_long_pause_without_a_backlog_does_not_hide_a_higher_frame_rate() -> Non
     assert stream.meter.descriptor.deviation_kbps > 0
 
 
+def test_long_period_below_the_declared_frame_rate_does_not_hide_a_higher_one() -> None:
+    stream = PeriodicStream(fps=15)
+    stream.publish_frames(600)
+    stream.fps, stream.frame_index = 60, 600 * 60
+    stream.publish_frames(11)
+    assert stream.meter.descriptor.deviation_kbps > 0
+
+
 @pytest.mark.parametrize("pause_s", [1.8, 7.8])
 def test_encoder_that_drops_pictures_keeps_the_declared_descriptor(pause_s: float) -> None:
     stream = PeriodicStream()

@@ -19,7 +19,9 @@ from relaytree.node.forwarding.handover_deferrals import HandoverDeferrals
 from relaytree.node.forwarding.handover_fences import HandoverFences
 from relaytree.node.forwarding.pacing import (
     FULL_LINK_DURATION_S,
+    MAX_STALL_ALLOWANCE_S,
     MAX_WAIT_S,
+    MIN_STALL_ALLOWANCE_S,
     PEAK_RATE_FACTOR,
     FramePacer,
     WaitingFrame,
@@ -82,6 +84,7 @@ class _Stream:
     is_end_pending: bool = False  # The publisher has left, and its last frames wait.
     release_time_s: float = -math.inf  # When the latest frame that waited was numbered.
     timely_time_s: float = 0.0  # When the oldest waiting frame was last within the delay bound.
+    stall_allowance_end_s: float = -math.inf  # See `MAX_STALL_ALLOWANCE_S`.
     spare_time_s: float = 0.0  # When the backlog was last not excessive for the widest path.
     wall_clock_offset_us: int = 0  # The latest frame's origin time minus its arrival time.
     frame_time_s: float = -math.inf  # When the latest frame reached the machine.
@@ -120,6 +123,11 @@ def _estimate_socket_wait_s(stream: _Stream, source: FrameSource, now_s: float) 
         stream.frame_interval_s += INTERVAL_SMOOTHING_FACTOR * (interval_s - stream.frame_interval_s)
     stream.frame_time_s = now_s
     return 0.0
+
+
+def _extend_stall_allowance(stream: _Stream, now_s: float) -> None:
+    if MIN_STALL_ALLOWANCE_S < (stall_s := now_s - stream.frame_time_s) < math.inf:
+        stream.stall_allowance_end_s = max(stream.stall_allowance_end_s, now_s + min(stall_s, MAX_STALL_ALLOWANCE_S))
 
 
 def _expect_burst(stream: _Stream, stall_s: float, resume_time_s: float) -> None:
@@ -328,6 +336,7 @@ class Origin:
         if channel.waiting_downstreams:  # They wait for a higher watermark.
             self._node.mark_changed(channel)
         sequence = channel.buffer.last_sequence + len(pacer.frames) + 1
+        _extend_stall_allowance(stream, now_s)
         wait_s = _estimate_socket_wait_s(stream, frame.source, now_s)
         read_delay_s = max(0.0, now_s - frame.source.clock_read_time_s)
         self._update_clock_offset(stream, origin_time_us - int(now_s * 1e6), read_delay_s)
@@ -447,6 +456,9 @@ class Origin:
             stream.spare_time_s = now_s
         elif now_s > stream.spare_time_s + FULL_LINK_DURATION_S:
             return True
+        mean_kbps = self._node.plan.get_descriptor(stream.channel.index).mean_kbps
+        if now_s < stream.stall_allowance_end_s and spare_kbps >= mean_kbps:
+            stream.timely_time_s = now_s
         return max(wait_s, stream.frame_time_s - stream.timely_time_s) > MAX_WAIT_S
 
     def _withhold_waiting_frames(self, stream: _Stream, origin_time_us: int) -> None:

@@ -38,6 +38,9 @@ _REQUEST_STEP = 1.5
 _MAX_REQUEST_FACTOR = 4
 # If frames arrive behind late ones for this long, some link cannot carry the stream. The streams behind it end.
 MAX_WAIT_S = 5 * RECOVERY_BOUND_S
+# A path with twice the mean rate carries a stall's backlog within the stall's duration. On such a path, that timeout
+# starts later by this duration if it exceeds the first value, and by at most the second.
+MIN_STALL_ALLOWANCE_S, MAX_STALL_ALLOWANCE_S = MAX_WAIT_S / 2, 60.0
 _EXCESSIVE_BACKLOG_S = 0.4 * MAX_WAIT_S  # At the mean rate.
 # A link is *full* if its spare rate stays below this share of the mean rate for this long, although a planner leads.
 FULL_LINK_SHARE, FULL_LINK_DURATION_S = 0.25, RECOVERY_BOUND_S / 2

@@ -96,7 +96,13 @@ class TemporaryRates:
             has_stream_request = limits_kbps[:, _STREAM_COLUMNS].any(axis=1)
             path_price = float(np.sort(row_prices[has_stream_request])[-_PATH_LINK_COUNT:].sum())
             budget = max(budget, MAX_TOTAL_SHARE * min_rate_kbps * path_price)
-        granted_kbps = self._divide_budget(limits_kbps, ledger["lease_kbps"], row_prices, standing_bill, budget)
+        # Scene headroom is billed without any request, so its use by running streams is not charged to the budget.
+        scene_limits_kbps = np.minimum(ledger["scene_limit_kbps"], ledger["limit_kbps"])
+        scene_kbps = (np.minimum(scene_limits_kbps, limits_kbps[:, Purpose.LIVE]) - ledger["lease_kbps"]).clip(0)
+        budget = max(budget, max_share * (lease_bill + float(row_prices @ scene_kbps)))
+        standing_kbps = ledger["lease_kbps"] + scene_kbps
+        granted_kbps = self._divide_budget(limits_kbps, standing_kbps, row_prices, standing_bill, budget)
+        granted_kbps[:, Purpose.LIVE] += scene_kbps
         unreleased_kbps = ledger["reserved_kbps"] - ledger["lease_kbps"] - granted_kbps[:, _STREAM_COLUMNS].sum(axis=1)
         viewer_kbps = np.minimum([self._viewer_kbps.get(key, 0.0) for key in requests], unreleased_kbps)
         viewer_kbps = np.maximum(viewer_kbps, granted_kbps[:, _VIEWER_COLUMNS].sum(axis=1))
