@@ -6,6 +6,7 @@
   seen that its children had closed. The link records of 30 further pauses show one such write, within the limit.
   [X6](X6-silent-child-holds-its-trunk.md)'s fix releases these links sooner.
 - **Fix.** No link is written more than 0.4 s after the reads. The next poll reads first. Two runs of the first 109 s passed, but their pauses missed that interval.
+  Three later whole runs passed.
 - **Cost.** One clock read for each written link.
 - **Remains.** A pause between that check and the system call still emits that one link's write, as in K29. A test in the file below injects that pause, and is expected to fail.
 - **Test.** `test_relay_that_is_paused_after_its_reads_writes_only_after_reading_again` in `tests/node/forwarding/test_incoming_links.py`.

@@ -4,11 +4,11 @@
 - **Symptom.** About 1.5 s after nashville is isolated, a keyframe elsewhere is 17 to 35 ms late, or 5 to 8 reachable streams end. On a quiet host with
   32 vCPUs, 679ea37 failed one of three runs and 1e33c9f two of three. Isolating dallas and then columbus ended about 140 streams with either commit,
   in one run each beside other load.
-- **Cause.** Untraced. The epoch that names the lost site is saved after 0.8 to 1.0 s. Around it, the nodes log up to 7,000 closed subscriptions a second
+- **Cause.** One is [DK1](DK1-replay-outlasts-its-stream.md), and the rest is untraced. The epoch that names the lost site is saved after 0.8 to 1.0 s. Around it, the nodes log up to 7,000 closed subscriptions a second
   on a host that is already 75 to 80% busy, which resembles K6.
 - **Cost of the fixes up to 1e33c9f**, as medians of the three alternating runs: bill 388 to 456, p99 first frame 851 to 993 ms, node CPU per frame
   111 to 126 µs.
-- **Open**, without a test. No fix was attempted.
+- **Open**, without a test.
 
 ## Without a fault
 
@@ -24,3 +24,15 @@ The high bill was not traced at this size. Two parts of it repeat on 24 edges wi
 
 - K17's growth headroom raises the bill from 240 to about 400 until 40 s after the initial joins.
 - Four stalls of all publishers, of 0.6 s each, about double it for as long, at 679ea37 too.
+
+## After the fixes of DE1 to DE3 and DK1
+
+The same command saturated the host in the first two runs of both 679ea37 and 6590ed0. In the third, they had 0 and 6 late frames.
+[The manual](../docs/performance.md#cost-of-the-fixes) has that run's bills. Runs of 0a7e309 with faults, one each, the first three beside other tests:
+
+| run | steal | result |
+| --- | ---: | --- |
+| `run curlew-300`, periodic | 0.4% | Invalid: the site's isolation saturated the host, and ended 769 streams. |
+| R12's case | 1% | Invalid: saturated from the warm-up on. |
+| independent check, seed 9502, traces, `--load-share 0.5` | 7% | Invalid for one second at its start. At 33 s, four resumes were refused for lack of replay rate, and heals took up to 3.1 s (C1). |
+| `run curlew-300`, traces | 2% | Passed, as did two runs of 9da5f78. |

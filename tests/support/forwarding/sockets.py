@@ -36,6 +36,9 @@ class RecordingListener:
     def handle_replay_limit(self) -> None:
         pass
 
+    def handle_slowdown_deadline(self, refusal: Refusal | None, is_gap_due: bool) -> None:
+        pass
+
     def handle_refusal(self, refusal: Refusal) -> None:
         self.refusal = refusal
 
