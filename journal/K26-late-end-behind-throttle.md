@@ -20,3 +20,5 @@
 - **Second fix.** At 92%, a second stream was [shed needlessly](K8-small-shortage-ends-most-streams.md) and ended after 3.3 s. In 12 runs, the last end now comes after 1.7 to 2.1 s.
 - **Remains.** If the first relief only just suffices, as at 88 to 90%, another stream is shed later and ends after up to 3.5 s. At over about 95%, the queue is acted on after 1.2 s or more. The check then waits 0.8 s for an epoch that may have another route.
 - **Test.** `tests/planning/test_shortages.py::test_end_behind_a_throttle_comes_within_two_seconds`.
+
+At 75%, one of ten runs of 2be7809 on real processes ended a stream after 3.27 s, beside other clusters. The cause was not traced.
