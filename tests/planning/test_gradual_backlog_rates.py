@@ -50,8 +50,7 @@ def test_backlog_that_takes_over_ten_seconds_ends_no_stream_on_an_idle_trunk() -
         assert arrival_time_s - send_time_s < DELAY_BOUND_S
 
 
-@pytest.mark.xfail(reason="DJ1", strict=True, raises=AssertionError)
-def test_backlog_above_the_budget_ends_no_stream_on_an_idle_trunk() -> None:
+def test_backlog_with_small_keyframes_ends_no_stream_on_an_idle_trunk() -> None:
     assert not any(sink.gaps or sink.refusal for sink in run_backlog(capacity_mbps=1000, duration_s=25))
 
 

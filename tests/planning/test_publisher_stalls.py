@@ -8,12 +8,8 @@ from tests.support.forwarding.checks import DELAY_BOUND_S
 from tests.support.forwarding.small_clusters import start_cluster
 from tests.support.planning import create_trunk
 
-B4_MARK = pytest.mark.xfail(reason="B4", strict=True, raises=AssertionError)
 
-
-@pytest.mark.parametrize(
-    ("channel_count", "stall_s"), [(1, 1.5), pytest.param(1, 3.0, marks=B4_MARK), pytest.param(4, 1.5, marks=B4_MARK)]
-)
+@pytest.mark.parametrize(("channel_count", "stall_s"), [(1, 1.5), (1, 3.0), (4, 1.5)])
 def test_backlog_on_empty_trunks_meets_the_bound(monkeypatch, channel_count, stall_s):
     trunks = [create_trunk(site, site + 1, delay_ms=15, capacity_mbps=10_000) for site in range(4)]
     cluster = start_cluster([1] * 4, trunks, channel_count, bitrate_kbps=4000)

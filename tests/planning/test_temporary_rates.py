@@ -1,4 +1,4 @@
-"""Temporary rate stays within its budget, whatever the nodes request."""
+"""Running streams get the free capacity that they request. Viewers' replays stay within their budget."""
 
 import pytest
 from msgspec.structs import replace
@@ -6,11 +6,10 @@ from msgspec.structs import replace
 from relaytree.model.rate_requests import Purpose, RateRequest
 from relaytree.model.reports import NodeReport
 from relaytree.planning.bill import compute_bill
-from relaytree.planning.capacity.temporary_rates import MAX_TOTAL_SHARE, MAX_UNPROTECTED_SHARE
 from tests.support.planning import ORIGIN, EngineDriver, create_channel, create_topology, create_trunk
 
 CHANNEL_COUNT = 30
-EXCESSIVE_KBPS = 1_000_000
+EXCESSIVE_KBPS = 100_000_000
 
 
 def create_driver(**channel_fields: float) -> EngineDriver:
@@ -32,28 +31,21 @@ def measure_bills(driver: EngineDriver, requests: list[RateRequest]) -> list[flo
     return bills
 
 
-def test_all_purposes_together_get_a_bounded_share_of_the_bill() -> None:
-    bills = measure_bills(create_driver(), [(EXCESSIVE_KBPS, 2 * EXCESSIVE_KBPS, 3 * EXCESSIVE_KBPS)] * 20)
-    assert max(bills) == pytest.approx(1 + MAX_TOTAL_SHARE, abs=0.01) == bills[-1]
+@pytest.mark.parametrize("channel_fields", [{}, {"bitrate_kbps": 400.0, "fps": 10.0, "keyframe_ratio": 6.0}])
+def test_backlog_gets_its_request_until_it_is_withdrawn(channel_fields) -> None:
+    driver = create_driver(**channel_fields)
+    assert measure_bills(driver, [(500_000, 0, 0)] * 10)[-1] > 3
+    assert driver.plan.links["limit_kbps"].tolist() == pytest.approx([500_000], abs=2)
+    measure_bills(driver, [(0, 0, 0)] * 10)
+    assert driver.plan.links.tolist() == create_driver(**channel_fields).plan.links.tolist()
 
 
-def test_scene_headroom_is_not_charged_to_the_budget_of_running_streams() -> None:
-    driver = create_driver(bitrate_kbps=400.0, fps=10.0, keyframe_ratio=6.0)
-    bills = measure_bills(driver, [(EXCESSIVE_KBPS, 0, 0)] * 10 + [(0, 0, 0)] * 10)
-    assert [max(bills), bills[-1]] == pytest.approx([1 + MAX_TOTAL_SHARE, 1], abs=0.01)
-
-
-def test_requests_of_many_links_share_the_budget() -> None:
-    sites = range(1, 9)
-    topology = create_topology([1] * 8, [create_trunk(0, site) for site in sites], map(create_channel, range(4)))
-    driver = EngineDriver(topology, [(channel, edge) for channel in range(4) for edge in sites])
+def test_backlog_gets_at_most_the_capacity() -> None:
+    topology = create_topology([1], [create_trunk(0, 1, capacity_mbps=50)], [create_channel(0)])
+    driver = EngineDriver(topology, [(0, 1)])
     driver.settle(35.0)
-    standing_bill = compute_bill(driver.plan.topology, driver.plan.links).total
-    requests = dict.fromkeys(sites, (EXCESSIVE_KBPS, 0, 0))
-    driver.engine.handle_report(NodeReport(ORIGIN, 0, driver.plan.epoch, rate_requests=requests))
-    driver.run_for(0.5)
-    bill = compute_bill(driver.plan.topology, driver.plan.links).total
-    assert bill / standing_bill == pytest.approx(1 + MAX_TOTAL_SHARE, abs=0.01)
+    measure_bills(driver, [(EXCESSIVE_KBPS, 0, 0)] * 2)
+    assert 49_990 <= driver.plan.links["reserved_kbps"].sum() <= 50_000
 
 
 def measure_granted_kbps(report: NodeReport) -> list[int]:
@@ -78,17 +70,11 @@ def test_speculative_request_takes_no_rate_from_another_request(purpose: Purpose
     assert measure_granted_kbps(report)[0] == expected_kbps > 0
 
 
-def test_speculative_requests_alone_get_the_budget_of_running_streams() -> None:
-    requests = dict.fromkeys(range(1, 9), (EXCESSIVE_KBPS, 0, 0))
-    report = NodeReport(ORIGIN, 0, 0, speculative_limits_kbps=dict.fromkeys(requests, EXCESSIVE_KBPS))
-    assert measure_granted_kbps(report) == measure_granted_kbps(NodeReport(ORIGIN, 0, 0, rate_requests=requests))
-
-
-def test_share_is_larger_only_while_streams_catch_up_after_the_loss_of_a_trunk() -> None:
-    driver = create_driver()
-    driver.engine.set_lost(frozenset(), frozenset([(1, 0)]))
-    bills = measure_bills(driver, [(EXCESSIVE_KBPS, 0, 0)] * 8)
-    assert [bills[0], bills[-1]] == pytest.approx([1 + MAX_UNPROTECTED_SHARE, 1 + MAX_TOTAL_SHARE], abs=0.01)
+def test_speculative_requests_get_free_capacity() -> None:
+    requests = dict.fromkeys(range(1, 9), (100_000, 0, 0))
+    report = NodeReport(ORIGIN, 0, 0, speculative_limits_kbps=dict.fromkeys(requests, 100_000))
+    expected_kbps = measure_granted_kbps(NodeReport(ORIGIN, 0, 0, rate_requests=requests))
+    assert measure_granted_kbps(report) == expected_kbps and min(expected_kbps) > 50_000
 
 
 @pytest.mark.parametrize(("purpose", "duration_s"), [(Purpose.KEYFRAME, 30), (Purpose.RESUME, 300)])
@@ -100,7 +86,7 @@ def test_viewers_get_at_most_five_percent_of_the_bill(purpose: Purpose, duration
 
 def test_zapping_leaves_the_budget_for_the_resumes_after_a_heal() -> None:
     requests = [(0, 0, EXCESSIVE_KBPS), (0, 0, 0)] * 20 + [(0, EXCESSIVE_KBPS, 0)]
-    assert measure_bills(create_driver(), requests)[-1] == pytest.approx(1 + MAX_TOTAL_SHARE, abs=0.01)
+    assert measure_bills(create_driver(), requests)[-1] > 2.5
 
 
 def test_catch_up_precedes_failure_spare_that_fits_no_channel() -> None:
@@ -120,10 +106,3 @@ def test_catch_up_precedes_failure_spare_that_fits_no_channel() -> None:
     driver.engine.handle_report(NodeReport(ORIGIN, 0, driver.plan.epoch))
     driver.settle(5.0)
     assert get_limits_kbps() == pytest.approx(standing_kbps, abs=2)
-
-
-@pytest.mark.xfail(reason="CL1", strict=True, raises=AssertionError)
-def test_slow_trunk_keeps_the_ordinary_budget() -> None:
-    driver = create_driver()
-    driver.engine.handle_report(NodeReport(1, 0, driver.plan.epoch, slow_sources_ms={ORIGIN: 500.0}))
-    assert max(measure_bills(driver, [(EXCESSIVE_KBPS, 0, 0)] * 8)) < 1.01 + MAX_TOTAL_SHARE

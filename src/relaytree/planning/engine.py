@@ -700,9 +700,7 @@ class PlanningEngine:
             release_earlier_limits(network, self._acknowledgements, old_plan.epoch, self._recent_links)
         # The demand of a node that has not reported is unknown, so no limit may fall.
         is_renewing &= not self._find_unreported_nodes().any()
-        failed_trunks = self._lost_trunks | planner.slow_links.slowness.trunks
-        is_loss_unprotected = self._repair_end_s is not None and (len(self._lost_nodes) > 1 or bool(failed_trunks))
-        temporary_kbps = self._temporary_rates.grant_limits(network, editor.now_s, is_loss_unprotected)
+        temporary_kbps = self._temporary_rates.grant_limits(network, editor.now_s)
         early_kbps = self._failover.add_early_links(network)
         resume_kbps = compute_resume_rates_kbps(network, planner.disconnected_pairs, editor.now_s)
         links, components_kbps, self._is_raise_waiting = issue_reservations(

@@ -1,4 +1,7 @@
-"""Grants the nodes' requests for temporary rate within a budget. See journal/overload.md."""
+"""Grants the nodes' requests for temporary rate. See journal/backlog-rate.md.
+
+Running streams get what they request, and `link_rates` limits that to the free capacity. Replays have a budget.
+"""
 
 import numpy as np
 from numpy.typing import NDArray
@@ -7,20 +10,15 @@ from relaytree.model.rate_requests import Purpose, RateRequest
 from relaytree.planning.tables.network import Network
 from relaytree.planning.tables.state import NO_LINK
 
-# These are shares of the *standing bill*, which is the bill without temporary rate and overlaps.
-MAX_TOTAL_SHARE = 0.3  # At any instant.
-# The same while streams catch up after a loss for which no link has failure spare: that of a trunk or of several nodes.
-MAX_UNPROTECTED_SHARE = 1.0
+# Of the *standing bill*, which is the bill without temporary rate and overlaps.
 VIEWER_SHARE = 0.04  # On average, for resumes and keyframe starts together.
 # Viewers may be ahead of their share by this many seconds of the standing bill. After a heal many resume at once.
-_MAX_DEBTS_S = {Purpose.LIVE: np.inf, Purpose.RESUME: 2.0, Purpose.KEYFRAME: 0.2}
+_MAX_DEBTS_S = {Purpose.RESUME: 2.0, Purpose.KEYFRAME: 0.2}
 # About the time from a grant to the release of its reservation.
 _GRANT_DURATION_S = 1.0
-# A cluster with few channels may exceed the shares, or it could not replay even one: its budget is that of a standing
+# A cluster with few channels may exceed the share, or it could not replay even one: its budget is that of a standing
 # bill of this many times its most expensive requested branch.
 _MIN_BRANCH_COUNT = 20
-# Its running streams get that minimum for each of this many links, because a frame waits for the slowest of its path.
-_PATH_LINK_COUNT = 8
 # The columns of limits and rates are the purposes, and then the speculative request.
 _SPECULATIVE_COLUMN = len(Purpose)
 _VIEWER_COLUMNS = slice(Purpose.RESUME, _SPECULATIVE_COLUMN)
@@ -64,7 +62,7 @@ class TemporaryRates:
             for source, requests in self._requests.items()
         }
 
-    def grant_limits(self, network: Network, now_s: float, is_loss_unprotected: bool) -> dict[int, dict[int, int]]:
+    def grant_limits(self, network: Network, now_s: float) -> dict[int, dict[int, int]]:
         """Return the temporary limits in kbit/s by source and target. Call it after each release of reservations."""
         elapsed_s = 0.0 if self._update_time_s is None else now_s - self._update_time_s
         self._debt_s = max(0.0, self._debt_s + (self._viewer_share - VIEWER_SHARE) * elapsed_s)
@@ -86,23 +84,9 @@ class TemporaryRates:
         standing_bill = max(lease_bill, min_rate_kbps * float(row_prices.max()))
         limits_kbps = np.array([(*each, speculative_kbps.get(key, 0)) for key, each in requests.items()], np.float64)
         limits_kbps *= (rows != NO_LINK)[:, None]
-        has_replay = limits_kbps[:, _VIEWER_COLUMNS].max(axis=1) > ledger["lease_kbps"]
-        for resource in ("source", "hop"):  # All grants on a full egress or trunk would shrink by the same fraction.
-            indexes = state.links[resource][rows]
-            limits_kbps[np.isin(indexes, indexes[has_replay]), _SPECULATIVE_COLUMN] = 0
-        max_share = MAX_UNPROTECTED_SHARE if is_loss_unprotected else MAX_TOTAL_SHARE
-        budget = max_share * standing_bill
-        if lease_bill < standing_bill:
-            has_stream_request = limits_kbps[:, _STREAM_COLUMNS].any(axis=1)
-            path_price = float(np.sort(row_prices[has_stream_request])[-_PATH_LINK_COUNT:].sum())
-            budget = max(budget, MAX_TOTAL_SHARE * min_rate_kbps * path_price)
-        # Scene headroom is billed without any request, so its use by running streams is not charged to the budget.
-        scene_limits_kbps = np.minimum(ledger["scene_limit_kbps"], ledger["limit_kbps"])
-        scene_kbps = (np.minimum(scene_limits_kbps, limits_kbps[:, Purpose.LIVE]) - ledger["lease_kbps"]).clip(0)
-        budget = max(budget, max_share * (lease_bill + float(row_prices @ scene_kbps)))
-        standing_kbps = ledger["lease_kbps"] + scene_kbps
-        granted_kbps = self._divide_budget(limits_kbps, standing_kbps, row_prices, standing_bill, budget)
-        granted_kbps[:, Purpose.LIVE] += scene_kbps
+        granted_kbps = np.diff(np.maximum.accumulate(np.column_stack([ledger["lease_kbps"], limits_kbps]), axis=1))
+        self._limit_viewer_rates(granted_kbps, row_prices, standing_bill)
+        _limit_speculative_rates(network, rows, granted_kbps)
         unreleased_kbps = ledger["reserved_kbps"] - ledger["lease_kbps"] - granted_kbps[:, _STREAM_COLUMNS].sum(axis=1)
         viewer_kbps = np.minimum([self._viewer_kbps.get(key, 0.0) for key in requests], unreleased_kbps)
         viewer_kbps = np.maximum(viewer_kbps, granted_kbps[:, _VIEWER_COLUMNS].sum(axis=1))
@@ -116,25 +100,22 @@ class TemporaryRates:
                 grants.setdefault(source, {})[target] = int(lease_kbps + extra_kbps)
         return grants
 
-    def _divide_budget(
-        self,
-        limits_kbps: NDArray[np.float64],
-        leases_kbps: NDArray[np.float64],
-        prices: NDArray[np.float64],
-        bill: float,
-        total_budget: float,
-    ) -> NDArray[np.float64]:
-        """Return the rates above `leases_kbps` by [link, column]. A column's requests all get the same fraction."""
-        rates_kbps = np.diff(np.maximum.accumulate(np.column_stack([leases_kbps, limits_kbps]), axis=1))
-        viewer_cost = 0.0
-        for purpose in Purpose:
-            viewer_budget = (_MAX_DEBTS_S[purpose] - self._debt_s) / _GRANT_DURATION_S * bill - viewer_cost
-            cost = float(prices @ rates_kbps[:, purpose])
-            if cost > (budget := max(0.0, min(total_budget, viewer_budget))):
+    def _limit_viewer_rates(self, rates_kbps: NDArray[np.float64], prices: NDArray[np.float64], bill: float) -> None:
+        """Lower `rates_kbps` by [link, column] to the viewers' budget. A column's requests get the same fraction."""
+        granted_cost = 0.0
+        for purpose, max_debt_s in _MAX_DEBTS_S.items():
+            budget = max(0.0, (max_debt_s - self._debt_s) / _GRANT_DURATION_S * bill - granted_cost)
+            if (cost := float(prices @ rates_kbps[:, purpose])) > budget:
                 rates_kbps[:, purpose] *= budget / cost
-                cost = budget
-            total_budget -= cost
-            viewer_cost += cost * (purpose is not Purpose.LIVE)
-        if (cost := float(prices @ rates_kbps[:, _SPECULATIVE_COLUMN])) > total_budget:
-            rates_kbps[:, _SPECULATIVE_COLUMN] *= total_budget / cost
-        return rates_kbps
+            granted_cost += min(cost, budget)
+
+
+def _limit_speculative_rates(network: Network, rows: NDArray[np.intp], rates_kbps: NDArray[np.float64]) -> None:
+    """Lower the speculative column of `rates_kbps` to what the leases and the other columns leave of each capacity."""
+    state, links, speculative_kbps = network.state, network.links, rates_kbps[:, _SPECULATIVE_COLUMN]
+    other_kbps = rates_kbps[:, :_SPECULATIVE_COLUMN].sum(axis=1)
+    for resource, capacities_kbps in (("source", state.nodes["egress_kbps"]), ("hop", state.hops["capacity_kbps"])):
+        indexes, count = links[resource][rows], len(capacities_kbps)
+        leased_kbps = np.bincount(links[resource], state.ledger["lease_kbps"][: len(links)], count)
+        free_kbps = (capacities_kbps - leased_kbps - np.bincount(indexes, other_kbps, count)).clip(0)
+        speculative_kbps *= (free_kbps / np.bincount(indexes, speculative_kbps, count).clip(1)).clip(max=1)[indexes]
