@@ -18,6 +18,7 @@ class RecordKind(IntEnum):
     END = 2
     KEEPALIVE = 3
     MOVE = 4  # Invites a steered viewer to resume through /v1/watch.
+    LATE = 5  # The following frames exceed the delay bound, or no longer do.
 
 
 def encode_record(kind: int, payload: bytes = b"", flags: int = 0, sequence: int = 0, origin_time_us: int = 0) -> bytes:
@@ -41,6 +42,13 @@ class GapPayload(msgspec.Struct, frozen=True, gc=False):
 
     last_sequence: int
     reason: str
+
+
+class LatePayload(msgspec.Struct, frozen=True, gc=False):
+    """The JSON payload of a late record."""
+
+    is_late: bool
+    delay_ms: int  # The age of the next frame, from its arrival at the origin.
 
 
 class RecordSizeError(InputError):

@@ -35,6 +35,8 @@ class NodeReport(msgspec.Struct, omit_defaults=True, tag=True, gc=False):
     detour_parents: dict[int, int] = {}
     # Channels that have viewers but no working parent, for any reason. Every other watched channel is served.
     unserved_channels: tuple[int, ...] = ()
+    # By channel: the frame age of each pair that is late, or was since the previous report.
+    late_delays_ms: dict[int, int] = {}
     # By target: the rate of each outgoing link whose admitted load requires more than its limit_kbps. The node
     # promises that, until a later epoch raises a limit, no link exceeds the larger of its limit and this value.
     excess_kbps: dict[int, int] = {}
