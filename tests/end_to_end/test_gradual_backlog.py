@@ -2,7 +2,6 @@
 
 import asyncio
 
-import pytest
 from msgspec.structs import replace
 
 from relaytree.testbed.cluster.launcher import start_cluster
@@ -30,7 +29,6 @@ async def test_gradual_backlog_on_an_idle_trunk_ends_no_stream(tmp_path) -> None
         assert [loss for viewer in viewers for loss in viewer.ends + viewer.gaps] == []
 
 
-@pytest.mark.xfail(reason="DP1", raises=AssertionError)
 async def test_backlog_on_a_nearly_full_trunk_ends_no_newly_admitted_channel(tmp_path) -> None:
     def compute_stalled_time_s(channel: int, time_s: float) -> float:
         return max(time_s, 33 + (time_s - 8) / 2.6) if channel == 0 and time_s > 8 else time_s

@@ -1,4 +1,4 @@
-"""When a node stops receiving a channel: its path exceeds the delay bound, or the plan has no capacity for it."""
+"""When a node stops receiving a channel: its path exceeds the delay bound, or the plan refuses it before its start."""
 
 import math
 
@@ -29,15 +29,18 @@ def check_planned_capacity(node: NodeState, channel: Channel) -> Refusal | None:
 
 
 def update_revocation(node: NodeState, channel: Channel, now_s: float) -> Refusal | None:
-    """Set `channel.revocation_time_s`, and return a refusal if the channel's subscriptions must end now."""
+    """Set `channel.revocation_time_s`, and return a refusal if the channel's subscriptions must end now.
+
+    The plan's refusal for capacity binds only new requests. `NodePlan.is_channel_revoked` has the exceptions.
+    """
     delay_refusal, planned_refusal = check_path_delay(node, channel), node.plan.refusals.get(channel.index)
     if node.plan.is_topology_changing and planned_refusal is not None and planned_refusal.reason == "delay":
         delay_refusal = planned_refusal  # The parent's notice of the new delay may follow the epoch.
-    refusal = delay_refusal or check_planned_capacity(node, channel)
+    has_receiver = channel.listener is not None or bool(channel.queues)
+    refusal = delay_refusal or (None if has_receiver else check_planned_capacity(node, channel))
     if refusal is None or not channel.get_upstreams():
         channel.revocation_time_s = math.inf
         return None
-    has_receiver = channel.listener is not None or bool(channel.queues)
     is_immediate = not has_receiver or (delay_refusal is not None and planned_refusal is not None)
     if is_immediate or now_s >= channel.revocation_time_s:
         channel.revocation_time_s = math.inf
