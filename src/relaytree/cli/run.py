@@ -39,6 +39,8 @@ from relaytree.testbed.load.jobs import compute_warm_up_s
 from relaytree.testbed.progress import Progress
 from relaytree.testbed.report import create_report
 from relaytree.testbed.run import RunSettings, record_run
+from relaytree.testbed.virtual_time.conditions import Conditions
+from relaytree.testbed.virtual_time.launcher import VirtualRun, run_on_virtual_time
 
 
 def command(
@@ -71,10 +73,20 @@ def command(
             min=0, help="Seconds before time 0 in which the initial viewers join.", show_default="by their number"
         ),
     ] = None,
+    virtual_time: Annotated[
+        bool, typer.Option("--virtual-time", help="Simulate clocks and sockets. A seed always gives the same report.")
+    ] = False,
+    slow_start: Annotated[bool, typer.Option("--slow-start", help="On virtual time: model TCP's slow start.")] = False,
+    jitter_ms: Annotated[float, typer.Option(help="On virtual time: the largest extra delay of a packet.")] = 0.0,
+    clock_offset_ms: Annotated[float, typer.Option(help="On virtual time: the largest error of a wall clock.")] = 0.0,
+    cpu_time_scale: Annotated[float, typer.Option(help="On virtual time: multiplies all CPU time.")] = 1.0,
 ) -> None:
     """Play a scenario's demand and faults on a local cluster, and check every promise."""
     if random_faults is not None and not faults:
         raise InputError("--random-faults and --no-faults exclude each other")
+    conditions = Conditions(slow_start, jitter_ms, clock_offset_ms, cpu_time_scale)
+    if conditions != Conditions() and not virtual_time:
+        raise InputError("--slow-start, --jitter-ms, --clock-offset-ms and --cpu-time-scale require --virtual-time")
     video_settings = create_video_settings(
         video, frame_traces, seed, aligned_keyframes, channels_per_feed, correlation_start, bitrate_factor
     )
@@ -97,9 +109,12 @@ def command(
             schedule = generate_faults(loaded_scenario.topology, duration_s, random_faults, fault_interval)
         else:
             schedule = loaded_scenario.faults if faults else ()
-        asyncio.run(
-            record_run(dataclasses.replace(loaded_scenario, faults=schedule), output_directory, settings, progress)
-        )
-        progress.show_status("Checking the histories")
-        report = create_report(output_directory)
+        loaded_scenario = dataclasses.replace(loaded_scenario, faults=schedule)
+        if virtual_time:
+            run = VirtualRun(loaded_scenario, settings, conditions)
+            report = run_on_virtual_time(run, output_directory, progress).report
+        else:
+            asyncio.run(record_run(loaded_scenario, output_directory, settings, progress))
+            progress.show_status("Checking the histories")
+            report = create_report(output_directory)
     conclude_run(report, output_directory)

@@ -2,13 +2,19 @@
 
 import math
 import time
-from typing import Self
+from typing import Protocol, Self
 
 from rich.console import Console
 from rich.text import Text
 
 # Without a terminal, a status that differs only in its numbers is printed at most this often.
 LINE_INTERVAL_S = 10.0
+
+
+class ProgressListener(Protocol):
+    def show_status(self, status: str) -> None: ...
+
+    def show_event(self, message: str) -> None: ...
 
 
 class Progress:

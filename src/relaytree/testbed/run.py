@@ -2,9 +2,12 @@
 
 import asyncio
 import time
-from collections.abc import Awaitable, Callable
+from collections.abc import Awaitable, Callable, Sequence
 from dataclasses import dataclass, field, replace
 from pathlib import Path
+from typing import Protocol
+
+import msgspec
 
 from relaytree.model.errors import InputError
 from relaytree.model.scenario import Scenario
@@ -17,9 +20,9 @@ from relaytree.testbed.faults.injector import FaultInjector
 from relaytree.testbed.faults.player import play_faults
 from relaytree.testbed.history import manifest
 from relaytree.testbed.history.manifest import LoadSettings, RunManifest
-from relaytree.testbed.load.launcher import RunningLoad, start_load
+from relaytree.testbed.load.launcher import start_load
 from relaytree.testbed.load.timing import sleep_until
-from relaytree.testbed.progress import Progress
+from relaytree.testbed.progress import ProgressListener
 
 STATE_DIRECTORY_NAME = "cluster"
 PROGRESS_INTERVAL_S = 0.5
@@ -36,6 +39,16 @@ class RunSettings:
             raise InputError(f"the run would last {self.duration_s:g} s; expected a positive --duration")
 
 
+class Load(Protocol):
+    @property
+    def start_time_s(self) -> float: ...
+
+    @property
+    def end_time_s(self) -> float: ...
+
+    async def wait_until_finished(self) -> None: ...
+
+
 @dataclass(frozen=True)
 class ActiveRun:
     cluster: LocalCluster
@@ -49,7 +62,11 @@ RunScript = Callable[[ActiveRun], Awaitable[None]]
 
 
 async def record_run(
-    scenario: Scenario, directory: Path, settings: RunSettings, progress: Progress, script: RunScript | None = None
+    scenario: Scenario,
+    directory: Path,
+    settings: RunSettings,
+    progress: ProgressListener,
+    script: RunScript | None = None,
 ) -> None:
     """Write the histories that `report.create_report` checks. The run lasts until `script` has returned too."""
     check_not_running(directory / STATE_DIRECTORY_NAME)
@@ -59,39 +76,54 @@ async def record_run(
         scenario.topology, directory / STATE_DIRECTORY_NAME, cluster_settings, progress.show_status
     ) as cluster:
         progress.show_status("Starting publishers and viewers")
-        injector, monitor = FaultInjector(cluster), ResourceMonitor(cluster)
-        wait_monitor = CpuWaitMonitor(cluster)
+        monitor, wait_monitor = ResourceMonitor(cluster), CpuWaitMonitor(cluster)
         node_urls = {node.name: cluster.urls[node.name] for node in scenario.topology.nodes}
         tokens = cluster.tokens["publish"], cluster.tokens["view"]
         async with start_load(directory, scenario, settings.duration_s, node_urls, *tokens, settings.load) as load:
-            run = ActiveRun(cluster, injector, load.start_time_s, load.end_time_s)
-            faults = [fault for fault in scenario.faults if fault.time_s < settings.duration_s]
-            await _run_tasks(
-                required=[
-                    load.wait_until_finished(),
-                    monitor.record_samples(directory, load.start_time_s, load.end_time_s),
-                    *([_run_script(script, run)] if script else []),
-                ],
-                background=[
-                    play_faults(injector, faults, load.start_time_s, progress.show_event),
-                    wait_monitor.record_peak(load.start_time_s - settings.load.warm_up_s, load.end_time_s),
-                    _show_elapsed_time(load, progress),
-                ],
+            run_manifest = await play_scenario(
+                *(scenario, directory, settings, cluster, load, progress, script),
+                required=[monitor.record_samples(directory, load.start_time_s, load.end_time_s)],
+                background=[wait_monitor.record_peak(load.start_time_s - settings.load.warm_up_s, load.end_time_s)],
             )
-        manifest.write_applied_faults(directory, injector.list_applied_faults())
-        run_manifest = RunManifest(
-            load.start_time_s,
-            load.end_time_s,
-            planners={process.name: process.site for process in cluster.file.select_processes("planner")},
-            load=settings.load,
-            unexpected_exits=tuple(await cluster.describe_unexpected_exits()),
-            cpu_time_s_by_role=dict(monitor.cpu_time_s_by_role),
-            peak_cpu_wait=wait_monitor.peak,
-            # A script can apply other prices than the scenario's, which the history would lack.
-            reported_bills=() if script else await cluster.fetch_bills(),
+        run_manifest = msgspec.structs.replace(
+            run_manifest, cpu_time_s_by_role=dict(monitor.cpu_time_s_by_role), peak_cpu_wait=wait_monitor.peak
         )
         manifest.write_manifest(directory, run_manifest)
         progress.show_status("Stopping the cluster")
+
+
+async def play_scenario(
+    scenario: Scenario,
+    directory: Path,
+    settings: RunSettings,
+    cluster: LocalCluster,
+    load: Load,
+    progress: ProgressListener,
+    script: RunScript | None,
+    required: Sequence[Awaitable[None]] = (),
+    background: Sequence[Awaitable[None]] = (),
+) -> RunManifest:
+    """Play and record the faults until `load`, `script` and `required` have finished. `background` runs meanwhile."""
+    run = ActiveRun(cluster, FaultInjector(cluster), load.start_time_s, load.end_time_s)
+    faults = [fault for fault in scenario.faults if fault.time_s < settings.duration_s]
+    await _run_tasks(
+        required=[load.wait_until_finished(), *required, *([_run_script(script, run)] if script else [])],
+        background=[
+            play_faults(run.injector, faults, load.start_time_s, progress.show_event),
+            *background,
+            _show_elapsed_time(load, progress),
+        ],
+    )
+    manifest.write_applied_faults(directory, run.injector.list_applied_faults())
+    return RunManifest(
+        load.start_time_s,
+        load.end_time_s,
+        planners={process.name: process.site for process in cluster.file.select_processes("planner")},
+        load=settings.load,
+        unexpected_exits=tuple(await cluster.describe_unexpected_exits()),
+        # A script can apply other prices than the scenario's, which the history would lack.
+        reported_bills=() if script else await cluster.fetch_bills(),
+    )
 
 
 async def _run_tasks(required: list[Awaitable[None]], background: list[Awaitable[None]]) -> None:
@@ -114,7 +146,7 @@ async def _run_script(script: RunScript, run: ActiveRun) -> None:
     await script(run)
 
 
-async def _show_elapsed_time(load: RunningLoad, progress: Progress) -> None:
+async def _show_elapsed_time(load: Load, progress: ProgressListener) -> None:
     duration_s = load.end_time_s - load.start_time_s
     while True:
         elapsed_s = min(time.time() - load.start_time_s, duration_s)

@@ -9,12 +9,13 @@ from typing import Any
 
 import aiohttp
 import msgspec
+import psutil
 
 from relaytree.model.errors import OperationError
 from relaytree.model.topology import Topology
 from relaytree.testbed.cluster.layout import StateDirectory
 from relaytree.testbed.cluster.supervisor_protocol import send_request
-from relaytree.testbed.cluster_file import read_cluster_file
+from relaytree.testbed.cluster_file import ClusterFile, read_cluster_file
 from relaytree.testbed.emulator.network import NetworkFaults
 from relaytree.testbed.history.manifest import ReportedBill
 
@@ -25,9 +26,9 @@ LOG_TAIL_LINE_COUNT = 12
 class LocalCluster:
     """Created by `launcher.start_cluster`. `file` is the current content of cluster.json."""
 
-    def __init__(self, state: StateDirectory, topology: Topology) -> None:
+    def __init__(self, state: StateDirectory, topology: Topology, file: ClusterFile | None = None) -> None:
         self.state, self.topology = state, topology
-        self.file = read_cluster_file(state.path)
+        self.file = file or read_cluster_file(state.path)
         self.tokens = self.file.tokens
         self.urls = {process.name: process.http_url for process in self.file.processes}
         self.session = aiohttp.ClientSession(  # It sends the admin token.
@@ -80,6 +81,9 @@ class LocalCluster:
             os.killpg(pid, signal_number)
             if signal_number in (signal.SIGKILL, signal.SIGTERM):
                 self._terminated_pids.add(pid)
+
+    def is_process_running(self, name: str) -> bool:
+        return psutil.pid_exists(self.file.get_process(name).pid)
 
     async def start_process(self, name: str) -> None:
         """Start the process again, unless it is running. Do not wait for its readiness."""

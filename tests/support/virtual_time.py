@@ -1,0 +1,16 @@
+"""Fault tests on virtual time."""
+
+from relaytree.testbed.cluster.provisioning import ClusterSettings
+from relaytree.testbed.history.manifest import LoadSettings
+from relaytree.testbed.run import RunSettings
+from relaytree.testbed.virtual_time.conditions import Conditions
+from relaytree.testbed.virtual_time.launcher import RunResult, VirtualRun, run_on_virtual_time
+
+
+def simulate_scenario(scenario, directory, duration_s, script=None, load=None, cluster=None, **conditions) -> RunResult:
+    """Like `tests.support.cluster.run_scenario`, but return the report and the result of `script(run)`.
+
+    `script` runs in another interpreter, so it is a module-level function or a `functools.partial` of one.
+    """
+    settings = RunSettings(duration_s, load or LoadSettings(warm_up_s=1), cluster or ClusterSettings())
+    return run_on_virtual_time(VirtualRun(scenario, settings, Conditions(**conditions), script), directory)
