@@ -4,8 +4,10 @@ A block is overwritten only after every worker has answered a report request tha
 """
 
 import bisect
+import ctypes
 import mmap
 import os
+import resource
 from collections import deque
 
 from relaytree.model.records import RECORD_HEADER
@@ -14,12 +16,39 @@ from relaytree.node.io.prefault import prefault_memory
 from relaytree.node.io.receive_arena import LARGE_BLOCK_SIZE
 
 BLOCK_SIZE_BYTES = LARGE_BLOCK_SIZE  # No buffer is larger.
-# Address space, of which only the blocks in use take memory. A worker that does not answer is killed long before
-# the relay process could copy this much.
-_STORE_SIZE_BYTES = 64 << 30
+# Address space, of which only the blocks in use take memory. Resource limits reduce it.
+_MIN_STORE_SIZE_BYTES, _MAX_STORE_SIZE_BYTES = 512 << 20, 64 << 30
+_MAX_USED_SHARE = 0.75  # The rest lasts until the next report request.
 _MAX_IDLE_REPORT_COUNT = 20  # The memory of a block that is not reused for this long is released.
 _MAX_HISTORY_LENGTH = 128
 _HISTORY_MARGIN_COUNT = 3  # A stream's command follows within two loop iterations, each with at most one request.
+
+_memfd_create = ctypes.CDLL(None, use_errno=True).memfd_create  # `os` lacks it if Python was built for glibc < 2.27.
+_MFD_CLOEXEC = 1
+
+
+def _select_store_size() -> int:
+    """Return as much as RLIMIT_FSIZE and a quarter of RLIMIT_AS permit, or raise OSError."""
+    size_bytes = _MAX_STORE_SIZE_BYTES
+    for name, divisor in (("RLIMIT_AS", 4), ("RLIMIT_FSIZE", 1)):
+        limit_bytes = resource.getrlimit(getattr(resource, name))[0]
+        if limit_bytes != resource.RLIM_INFINITY:
+            size_bytes = min(size_bytes, limit_bytes // divisor)
+        if size_bytes < _MIN_STORE_SIZE_BYTES:
+            raise OSError(f"{name} is {limit_bytes} bytes; expected at least {divisor * _MIN_STORE_SIZE_BYTES}")
+    return size_bytes
+
+
+def _map_shared_memory(size_bytes: int) -> tuple[int, mmap.mmap]:
+    """Return a descriptor and its mapping, or raise OSError."""
+    if (descriptor := _memfd_create(b"relaytree-frames", _MFD_CLOEXEC)) < 0:
+        raise OSError(ctypes.get_errno(), f"memfd_create: {os.strerror(ctypes.get_errno())}")
+    try:
+        os.ftruncate(descriptor, size_bytes)
+        return descriptor, mmap.mmap(descriptor, 0)
+    except OSError:
+        os.close(descriptor)
+        raise
 
 
 def identify_frame(frame: Buffer) -> bytes:
@@ -32,9 +61,7 @@ class FrameStore:
 
     def __init__(self, report_number: int, retained_report_count: int = 0) -> None:
         self.retained_report_count = retained_report_count
-        self.descriptor = os.memfd_create("relaytree-frames")
-        os.ftruncate(self.descriptor, _STORE_SIZE_BYTES)
-        self._memory = mmap.mmap(self.descriptor, 0)
+        self.descriptor, self._memory = _map_shared_memory(_select_store_size())
         self._offset, self._block_end = 0, BLOCK_SIZE_BYTES
         self._spare_offset, self._unused_offset = BLOCK_SIZE_BYTES, 2 * BLOCK_SIZE_BYTES
         self._full_blocks: deque[tuple[int, int]] = deque()  # The report that frees each, and its offset.
@@ -68,6 +95,10 @@ class FrameStore:
         if self._full_blocks and self._full_blocks[0][0] < answered_number - _MAX_IDLE_REPORT_COUNT:
             self._released_offsets.append(self._full_blocks.popleft()[1])
             self._memory.madvise(mmap.MADV_REMOVE, self._released_offsets[-1], BLOCK_SIZE_BYTES)
+
+    def is_nearly_full(self) -> bool:
+        used_count = sum(number > self._answered_number for number, _ in self._full_blocks)
+        return used_count * BLOCK_SIZE_BYTES > _MAX_USED_SHARE * len(self._memory)
 
     def close(self) -> None:
         """The memory is released with the last reference, which a stream that is being cancelled may hold."""

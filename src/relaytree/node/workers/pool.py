@@ -361,6 +361,10 @@ class WorkerPool:
                 self._remove_process(process, "silent")
             elif process.idle_report_count * REPORT_INTERVAL_S > IDLE_PROCESS_TIMEOUT_S:
                 self._remove_process(process, None)
+        if self.processes and self._store is not None and self._store.is_nearly_full():
+            process = min(self.processes, key=lambda process: (not process.has_sent_events, process.report_number))
+            process.child.process.kill()
+            self._remove_process(process, "frame_store_full")
         for process in [each for each in self.processes if each.child.is_blocked]:
             self._reassign_unsent_sockets(process)
 
