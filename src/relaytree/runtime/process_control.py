@@ -1,5 +1,6 @@
-"""Linux's prctl(2)."""
+"""Signal dispositions, and Linux's prctl(2)."""
 
+import asyncio
 import ctypes
 import signal
 
@@ -10,3 +11,14 @@ call_prctl = ctypes.CDLL(None).prctl
 def set_parent_death_signal() -> None:
     """Make the kernel kill this process, even while it is stopped, when the thread that started it exits."""
     call_prctl(_PR_SET_PDEATHSIG, signal.SIGKILL)
+
+
+def ignore_sighup() -> None:
+    """Log rotation and certificate hooks send it. Unlike SIG_IGN, a handler is not inherited by a starting worker."""
+    asyncio.get_running_loop().add_signal_handler(signal.SIGHUP, lambda: None)
+
+
+def ignore_group_signals() -> None:
+    """A terminal or a service manager signals the whole process group; a worker ends with its parent instead."""
+    for signal_number in (signal.SIGTERM, signal.SIGINT, signal.SIGHUP):
+        signal.signal(signal_number, signal.SIG_IGN)

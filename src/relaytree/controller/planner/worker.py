@@ -9,7 +9,6 @@ import importlib
 import os
 import pickle
 import queue
-import signal
 import sys
 import threading
 import time
@@ -33,7 +32,7 @@ from relaytree.model.plan_delta import apply_delta, compute_delta, decode_delta,
 from relaytree.model.topology import Topology
 from relaytree.planning.result import DrainProgress
 from relaytree.planning.settings import PlannerSettings
-from relaytree.runtime.process_control import set_parent_death_signal
+from relaytree.runtime.process_control import ignore_group_signals, set_parent_death_signal
 
 if TYPE_CHECKING:
     from relaytree.planning.engine import PlanningEngine
@@ -186,10 +185,8 @@ def serve_calls(connection: Connection) -> None:
 
 
 def main() -> None:
-    # A terminal or a service manager signals the whole process group; the worker ends with its parent instead.
-    signal.signal(signal.SIGINT, signal.SIG_IGN)
-    signal.signal(signal.SIGTERM, signal.SIG_IGN)
     set_parent_death_signal()
+    ignore_group_signals()
     reduce_garbage_collection()  # Collections otherwise take a tenth of the time in which numba loads.
     importlib.import_module("relaytree.planning.engine")  # The parent may still be starting.
     serve_calls(Connection(int(sys.argv[1])))

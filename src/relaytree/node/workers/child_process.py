@@ -7,7 +7,6 @@ import asyncio
 import gc
 import mmap
 import os
-import signal
 import socket
 import subprocess
 import sys
@@ -20,6 +19,7 @@ import uvloop
 from relaytree.node.io.tick import read_scheduler_times_ns
 from relaytree.node.timing import HEARTBEAT_INTERVAL_S, REPAIR_DURATION_S
 from relaytree.node.workers.messages import MessagePipe
+from relaytree.runtime.process_control import ignore_group_signals
 
 REPORT_INTERVAL_S = HEARTBEAT_INTERVAL_S
 RESTART_DELAY_S = 1.0
@@ -142,8 +142,7 @@ def run_child(
         await pipe_closed.wait()
         os._exit(0)  # The kernel closes thousands of connections faster than the interpreter would.
 
-    for signal_number in (signal.SIGTERM, signal.SIGINT):  # A signal to the process group starts the node's drain.
-        signal.signal(signal_number, signal.SIG_IGN)
+    ignore_group_signals()
     uvloop.run(handle_messages(*map(int, sys.argv[1:])))
 
 
