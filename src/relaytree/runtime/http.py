@@ -15,7 +15,6 @@ from aiohttp import hdrs, web
 from aiohttp.http_exceptions import HttpProcessingError
 from yarl import URL
 
-from relaytree.model.addresses import split_address
 from relaytree.model.credentials import InvalidTokenError, TokenRole, UnknownCredentialsError
 from relaytree.model.errors import InputError, OperationError
 from relaytree.model.refusal import Refusal
@@ -24,6 +23,7 @@ from relaytree.runtime.authorization import Authorizer, Permission
 from relaytree.runtime.config import CA_CERTIFICATE_FILE, ClusterConfig, ProcessOptions, get_process_directory
 from relaytree.runtime.https_certificate import ServerCertificate
 from relaytree.runtime.limits import raise_descriptor_limit
+from relaytree.runtime.listeners import create_listener
 from relaytree.runtime.metrics import Metrics
 from relaytree.runtime.request_bodies import report_body_errors
 from relaytree.runtime.request_pacer import RequestPacer
@@ -171,8 +171,9 @@ class HttpServer:
         )
         self._listener: asyncio.Server | TlsListener | None = None
         self._count_connections: Callable[[], int] = self._count_own_connections
-        self.add_route("GET", "/healthz", None, self._get_health)
-        self.add_route("GET", "/readyz", None, self._get_readiness)
+        for method in (hdrs.METH_GET, hdrs.METH_OPTIONS):  # HAProxy's checks default to OPTIONS.
+            self.add_route(method, "/healthz", None, self._get_health)
+            self.add_route(method, "/readyz", None, self._get_readiness)
         self.add_route("GET", "/metrics", None, self._get_metrics)
         self.metrics.add_gauge("http_connections", "Open HTTP connections.", lambda: self._count_connections())
         self.metrics.add_labeled_counter("http_errors", "HTTP error responses.", "reason", lambda: self._error_counts)
@@ -243,10 +244,8 @@ class HttpServer:
         def get_handshake_limit() -> int:
             return max_connection_count + _REJECTED_HANDSHAKE_COUNT - self._count_connections()
 
-        host, port = split_address(address)
-        family = socket.AF_INET6 if ":" in host else socket.AF_INET
         try:
-            listener = socket.create_server((host, port), family=family, backlog=_LISTEN_BACKLOG)
+            listener = create_listener(address, _LISTEN_BACKLOG)
         except OSError as error:
             raise OperationError(f"cannot listen for HTTP on {address}: {error.strerror}") from error
         port = int(listener.getsockname()[1])

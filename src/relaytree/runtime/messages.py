@@ -19,6 +19,7 @@ import structlog
 
 from relaytree.model.addresses import split_address
 from relaytree.model.errors import OperationError
+from relaytree.runtime.listeners import DUAL_STACK_HOST
 from relaytree.runtime.streams import Streams, forward_streams, open_streams
 from relaytree.runtime.tls import Credentials, Identity, get_peer_identity
 
@@ -164,10 +165,12 @@ class MessageServer:
         return int(self._listener.sockets[0].getsockname()[1])
 
     async def listen(self, address: str, credentials: Credentials) -> None:
+        host, port = split_address(address)
         try:
             self._listener = await asyncio.start_server(
                 self._start_handler,
-                *split_address(address),
+                None if host == DUAL_STACK_HOST else host,
+                port,
                 ssl=credentials.server_context,
                 ssl_handshake_timeout=HANDSHAKE_TIMEOUT_S,
                 backlog=LISTEN_BACKLOG,

@@ -18,9 +18,9 @@ class _Lookup:
     is_answered: bool = False  # A name server has returned addresses, or has said that there are none.
     task: asyncio.Task[None] | None = None
 
-    async def refresh_addresses(self, host: str, port: int, family: int) -> None:
+    async def refresh_addresses(self, host: str, port: int) -> None:
         try:
-            results = await asyncio.get_running_loop().getaddrinfo(host, port, family=family, type=socket.SOCK_STREAM)
+            results = await asyncio.get_running_loop().getaddrinfo(host, port, type=socket.SOCK_STREAM)
             self.addresses = [result[4] for result in results]
             self.is_answered = True
         except OSError as error:
@@ -28,21 +28,26 @@ class _Lookup:
             self.is_answered |= error.errno != socket.EAI_AGAIN
 
 
-_lookups: dict[tuple[str, int, int], _Lookup] = {}
+_lookups: dict[tuple[str, int], _Lookup] = {}
 
 
-def is_lookup_unanswered(host: str, port: int, family: int) -> bool:
-    lookup = _lookups.get((host, port, family))
+def get_address_family(socket_address: tuple[Any, ...]) -> socket.AddressFamily:
+    """As a sort key, it puts IPv4 first."""
+    return socket.AF_INET6 if ":" in socket_address[0] else socket.AF_INET
+
+
+def is_lookup_unanswered(host: str, port: int) -> bool:
+    lookup = _lookups.get((host, port))
     return lookup is not None and not lookup.is_answered
 
 
-async def resolve_host(host: str, port: int, family: int = socket.AF_UNSPEC) -> list[Any]:
+async def resolve_host(host: str, port: int) -> list[Any]:
     """Return at least one socket address, or raise OSError."""
     with contextlib.suppress(ValueError):
         return [(str(ipaddress.ip_address(host)), port)]
-    lookup = _lookups.setdefault((host, port, family), _Lookup())
+    lookup = _lookups.setdefault((host, port), _Lookup())
     if lookup.task is None or lookup.task.done():
-        lookup.task = asyncio.create_task(lookup.refresh_addresses(host, port, family))
+        lookup.task = asyncio.create_task(lookup.refresh_addresses(host, port))
         await asyncio.wait([lookup.task], timeout=_REFRESH_TIMEOUT_S)
     if not lookup.addresses:
         await asyncio.wait([lookup.task])

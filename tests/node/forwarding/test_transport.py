@@ -27,6 +27,7 @@ from relaytree.runtime.identity import create_cluster_directory
 from tests.support.addresses import allocate_addresses
 from tests.support.forwarding.schedules import draw_tree
 from tests.support.forwarding.sockets import LINK_SECRET, RecordingListener, apply_plan, create_node
+from tests.support.ipv6 import requires_ipv6, resolve_names_to
 from tests.support.waiting import wait_until
 
 CHANNEL = Channel("channel", 0, bitrate_kbps=400_000, fps=30, keyframe_interval_s=2, keyframe_ratio=2)
@@ -222,6 +223,22 @@ async def test_only_a_host_name_is_resolved(addresses, monkeypatch):
     async with serve_nodes([create_node(index, addresses) for index in range(3)], planned_addresses) as nodes:
         await assert_delivery(nodes[0], await watch_channel(nodes[2]))
     assert set(resolved_hosts) == {"relay.invalid"}
+
+
+@requires_ipv6
+@pytest.mark.parametrize("hosts", [["::1"], ["127.0.0.1", "::1"]])
+async def test_link_reaches_the_ipv6_address_of_a_host_name(addresses, monkeypatch, hosts):
+    async def resolve_host(*arguments, **options):
+        return resolve_names_to(hosts)(*arguments, **options)
+
+    monkeypatch.setattr(asyncio.get_running_loop(), "getaddrinfo", resolve_host)
+    monkeypatch.setattr("relaytree.runtime.resolver._lookups", {})
+    with socket.socket() as refusing_socket:
+        refusing_socket.bind(("127.0.0.1", 0))
+        port = refusing_socket.getsockname()[1]
+        nodes = [create_node(index, [addresses[0], f"[::1]:{port}", addresses[2]]) for index in range(3)]
+        async with serve_nodes(nodes, [addresses[0], f"relay.invalid:{port}", addresses[2]]):
+            await assert_delivery(nodes[0], await watch_channel(nodes[2]))
 
 
 @pytest.mark.parametrize(

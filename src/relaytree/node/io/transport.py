@@ -29,8 +29,9 @@ from relaytree.node.links.handshake import Handshake, Hello
 from relaytree.node.links.wire import LinkProtocolError
 from relaytree.runtime.config import ProcessOptions
 from relaytree.runtime.limits import count_available_cpus
+from relaytree.runtime.listeners import create_listener
 from relaytree.runtime.logs import EventLog
-from relaytree.runtime.resolver import is_lookup_unanswered, resolve_host
+from relaytree.runtime.resolver import get_address_family, is_lookup_unanswered, resolve_host
 from relaytree.runtime.tls import Identity
 
 if TYPE_CHECKING:
@@ -90,8 +91,7 @@ class NetworkNode(ForwardingCore):
             return True
         if (address := self._get_node_address(node)) is None:
             return False
-        host, port = split_address(address)
-        return None if is_lookup_unanswered(host, port, _get_address_family(host)) else False
+        return None if is_lookup_unanswered(*split_address(address)) else False
 
     def is_peer_refusing(self, node: int) -> bool:
         return node in self._refusing_peers
@@ -167,8 +167,16 @@ class NetworkNode(ForwardingCore):
         address = self._get_node_address(node)
         if address is None:
             raise ConnectionError(f"node {self.state.get_node_name(node)!r} has no address")
-        family, socket_address = await _resolve_address(address)
-        connection = PlainConnection(socket.socket(family))
+        errors = []
+        for socket_address in sorted(await resolve_host(*split_address(address)), key=get_address_family):
+            try:
+                return await self._connect_socket(socket_address)
+            except OSError as error:
+                errors.append(error)
+        raise errors[0]  # Of the address on which the peer listens by default.
+
+    async def _connect_socket(self, socket_address: tuple[str, int]) -> PlainConnection:
+        connection = PlainConnection(socket.socket(get_address_family(socket_address)))
         with contextlib.ExitStack() as stack:
             stack.callback(connection.close)
             if self._options.source_host is not None:
@@ -285,21 +293,9 @@ class NetworkNode(ForwardingCore):
             raise LinkProtocolError(f"the peer's certificate names {name!r}; expected {expected_name!r}")
 
 
-def _get_address_family(host: str) -> socket.AddressFamily:
-    return socket.AF_INET6 if ":" in host else socket.AF_INET
-
-
-async def _resolve_address(address: str) -> tuple[socket.AddressFamily, Any]:
-    """Only a host name takes the event loop's resolver thread. It gets the family on which the peer listens."""
-    host, port = split_address(address)
-    family = _get_address_family(host)
-    return family, (await resolve_host(host, port, family))[0]
-
-
 def _create_listener(address: str) -> socket.socket:
-    host, port = split_address(address)
     try:
-        listener = socket.create_server((host, port), family=_get_address_family(host), backlog=socket.SOMAXCONN)
+        listener = create_listener(address, socket.SOMAXCONN)
     except OSError as error:
         raise OperationError(f"cannot listen on {address}: {error}") from error
     listener.setblocking(False)
