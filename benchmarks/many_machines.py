@@ -88,6 +88,7 @@ def prepare_cluster(
 def initialize_cluster(directory: Path, machines: list[dict[str, str]]) -> None:
     planners = [f"--planner={row['site']}={row['host']}:{PLANNER_PORT}" for row in machines if row["role"] == "planner"]
     arguments = ["init", directory / "scenario", "--config-directory", directory / "config", *planners]
+    arguments += ["--no-data-tls", "--no-http-tls"]
     subprocess.run([*RELAYTREE, *arguments], check=True)
 
 

@@ -3,6 +3,7 @@ import gzip
 import re
 import subprocess
 import sys
+import tracemalloc
 
 import msgspec
 import numpy as np
@@ -139,6 +140,17 @@ def test_size_limit_applies_after_decompression(tmp_path, monkeypatch):
     monkeypatch.setattr(csv_table, "MAX_FILE_SIZE_BYTES", 4096)
     with pytest.raises(InputError, match="larger than the limit of 4096 bytes"):
         read_scenario(tmp_path)
+
+
+def test_small_file_does_not_allocate_the_size_limit(tmp_path):
+    write_files(tmp_path)
+    tracemalloc.start()
+    try:
+        read_scenario(tmp_path)
+        _, peak_size_bytes = tracemalloc.get_traced_memory()
+    finally:
+        tracemalloc.stop()
+    assert peak_size_bytes < 64 << 20
 
 
 def test_bad_input_exits_with_status_2(tmp_path):

@@ -50,6 +50,21 @@ def test_init_writes_private_files_and_loopback_addresses(tmp_path: Path) -> Non
     assert (repeated.returncode, config.load_config(tmp_path)) == (2, cluster)
 
 
+@pytest.mark.parametrize(
+    ("options", "expected_settings"),
+    [
+        ([], (True, True)),
+        (["--data-tls", "--http-tls"], (True, True)),
+        (["--no-data-tls"], (False, True)),
+        (["--no-http-tls"], (True, False)),
+    ],
+)
+def test_init_enables_tls_unless_an_option_disables_it(tmp_path: Path, options, expected_settings) -> None:
+    assert run_command("init", "curlew-24", "--config-directory", tmp_path, *options).returncode == 0
+    cluster = config.load_config(tmp_path)
+    assert (cluster.data_tls, cluster.http_tls) == expected_settings
+
+
 @pytest.mark.parametrize("planners", [["a:1"], ["a:1", "a:2", "a"], ["a:1", "a:2", "atlantis=a:3"], ["a:1"] * 3])
 def test_init_refuses_invalid_planners(tmp_path: Path, planners: list[str]) -> None:
     options = [f"--planner={planner}" for planner in planners]

@@ -66,6 +66,8 @@ class Deployment:
         self._processes: dict[str, subprocess.Popen[bytes]] = {}
 
     async def initialize(self, scenario_directory: Path, *options: str) -> None:
+        """Links and HTTP are plain, unless `options` has `--data-tls` or `--http-tls`."""
+        options = "--no-data-tls", "--no-http-tls", *options
         planners = [f"--planner={self.host}:{7000 + index}" for index in range(3)]
         await self.operator.run_command("init", scenario_directory, *planners, *options)
         self.load_configuration()

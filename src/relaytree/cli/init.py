@@ -28,8 +28,8 @@ def command(
         list[str] | None,
         typer.Option(help="[SITE=]HOST:PORT of a frontend. Default: one beside each replica, at its PORT+200."),
     ] = None,
-    data_tls: Annotated[bool, typer.Option(help="Encrypt the links between nodes.")] = False,
-    http_tls: Annotated[bool, typer.Option(help="Serve HTTPS instead of HTTP.")] = False,
+    data_tls: Annotated[bool, typer.Option(help="Encrypt the links between nodes.")] = True,
+    http_tls: Annotated[bool, typer.Option(help="Serve HTTPS instead of HTTP.")] = True,
 ) -> None:
     """Create a cluster's identity, tokens and certificates. Node addresses come from nodes.csv."""
     topology = load_topology(scenario)
@@ -47,7 +47,7 @@ def command(
     )
     print(f"Created cluster {cluster.cluster_id} with {len(topology.nodes)} nodes in {config_directory}")
     for endpoint in (*planners, *frontends):
-        print(f"  {endpoint.name}: {endpoint.address}, HTTP {endpoint.http_address}")
+        print(f"  {endpoint.name}: {endpoint.address}, {'HTTPS' if http_tls else 'HTTP'} {endpoint.http_address}")
     print(f"The tokens are in {config_directory / TOKENS_FILE}")
 
 

@@ -19,6 +19,7 @@ from relaytree.model.errors import InputError
 
 MAX_FILE_SIZE_BYTES = 1 << 30  # After decompression.
 MAX_NAME_LENGTH = 100
+_READ_SIZE_BYTES = 1 << 20  # pyarrow allocates the requested size of each read.
 _HEADER_SEARCH_LINE_COUNT = 20
 _NUMBER_PATTERN = r"^[+-]?(\d+\.?\d*|\.\d+)([eE][+-]?\d+)?$"
 _AMBIGUOUS_NUMBER_PATTERN = r"^[1-9]\d{0,2}[.,]\d{3}$"
@@ -188,12 +189,14 @@ def _normalize_header(name: str) -> str:
 
 def _read_content(path: Path) -> bytes:
     """Return the decompressed content of `path`, which is valid UTF-8."""
+    buffer = io.BytesIO()
     try:
         with pa.input_stream(path) as stream:
-            content: bytes = stream.read(MAX_FILE_SIZE_BYTES + 1)
+            while buffer.tell() <= MAX_FILE_SIZE_BYTES and (block := stream.read(_READ_SIZE_BYTES)):
+                buffer.write(block)
     except OSError as error:
         raise InputError(f"{path}: cannot be read: {error}") from error
-    if len(content) > MAX_FILE_SIZE_BYTES:
+    if len(content := buffer.getvalue()) > MAX_FILE_SIZE_BYTES:
         raise InputError(f"{path}: is larger than the limit of {MAX_FILE_SIZE_BYTES} bytes")
     try:
         content.decode()
