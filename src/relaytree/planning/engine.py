@@ -20,6 +20,7 @@ from relaytree.model.refusal import Resource
 from relaytree.model.reports import NodeReport
 from relaytree.model.sizing import Descriptor
 from relaytree.model.topology import Channel, Node, Site, Topology, Trunk
+from relaytree.planning.capacity.descriptor_raises import DescriptorRaises
 from relaytree.planning.capacity.heals import compute_resume_rates_kbps
 from relaytree.planning.capacity.reservations import (
     Acknowledgements,
@@ -102,7 +103,7 @@ class PlanningEngine:
         self._partitioned_nodes: frozenset[int] = frozenset()
         self._incarnations: dict[int, int] = {}
         self._floor_kbps: dict[int, dict[int, int]] = {}
-        self._temporary_rates = TemporaryRates()
+        self._temporary_rates, self._descriptor_raises = TemporaryRates(), DescriptorRaises()
         self._unadmitted_pairs, self._reported_routes = UnadmittedPairs(), ReportedRoutes()
         self._new_blocked_pairs: list[tuple[int, int]] = []
         self._schedule, self._relief = Schedule(), Relief()
@@ -728,7 +729,7 @@ class PlanningEngine:
             local_trees,
             links,
             refusals,
-            planner.descriptors.adopted,
+            self._descriptor_raises.select_descriptors(network, planner.descriptors.adopted, old_plan, refusals),
             old_plan.origin_starts | origin_starts,
             self._lost_nodes,
             self._lost_trunks,
