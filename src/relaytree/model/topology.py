@@ -8,6 +8,7 @@ from typing import Literal
 
 import msgspec
 
+NON_RELAY_VIEWER_EGRESS_MBPS = 1000.0
 DEFAULT_DELAY_BOUND_MS = 400.0
 # Node and channel indexes are stored in 16 bits, and the highest values are sentinels.
 MAX_NODE_COUNT = 65_000
@@ -33,8 +34,15 @@ class Node(msgspec.Struct, frozen=True, gc=False):
     address: str | None = None  # The host:port to which children connect.
     is_removed: bool = False
     http_url: str | None = None  # Where viewers reach the node. Without it, no viewer is redirected there.
-    viewer_egress_mbps: float | None = None  # The most that the node sends to viewers. None: no declared limit.
+    viewer_egress_mbps: float | None = None
     is_retiring: bool = False  # `apply` has removed it. It runs until it has handed over its channels.
+
+    @property
+    def viewer_limit_mbps(self) -> float:
+        """The most that the node sends to viewers. An `egress_mbps` of 0 only says that the node does not relay."""
+        if self.viewer_egress_mbps is not None:
+            return self.viewer_egress_mbps
+        return self.egress_mbps or NON_RELAY_VIEWER_EGRESS_MBPS
 
 
 class Trunk(msgspec.Struct, frozen=True, gc=False):

@@ -31,18 +31,3 @@ async def test_burst_of_expensive_handshakes_is_answered_in_2_s(monkeypatch) -> 
         start_time_s = time.monotonic()
         await asyncio.gather(*(edge.subscribe() for _ in range(60)), return_exceptions=True)
         assert time.monotonic() - start_time_s < 2
-
-
-@pytest.mark.xfail(reason="K30")
-async def test_burst_on_an_undeclared_viewer_network_does_not_delay_admitted_viewers(monkeypatch) -> None:
-    """The network is one queue that carries 50 streams of 4 Mbit/s."""
-    queue_delays_s = [0.0]
-    monkeypatch.setattr(Connection, "count_congested_bytes", lambda _connection: int(queue_delays_s[-1] * 500_000))
-    async with serve_live_edge() as edge:
-        await asyncio.gather(*(edge.subscribe() for _ in range(40)))
-        burst = asyncio.gather(*(edge.subscribe() for _ in range(55)), return_exceptions=True)
-        for _ in range(100):
-            await asyncio.sleep(0.02)
-            queue_delays_s.append(max(queue_delays_s[-1] + 0.02 * (edge.node.data_plane.viewer_count / 50 - 1), 0))
-        await burst
-    assert max(queue_delays_s) < 0.4

@@ -21,7 +21,7 @@ from tests.support.fake_data_plane import CHANNEL
 EDGES, HOME, STANDBY = range(1, 21), 2, 3
 NODES = (
     Node("origin", 0, "origin", 1),
-    *(Node(f"edge-{edge}", 1, "edge", 1, http_url=f"https://edge-{edge}") for edge in EDGES),
+    *(Node(f"edge-{edge}", 1, "edge", 10_000, http_url=f"https://edge-{edge}") for edge in EDGES),
     Node("other-site", 2, "edge", 1, http_url="https://other-site"),
 )
 

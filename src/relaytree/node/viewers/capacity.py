@@ -44,6 +44,7 @@ _NETWORK_DOUBLING_DURATION_S = 120.0
 _RATE_CHECK_INTERVAL_S = 0.5
 _REFUSAL_RETENTION_S = 5.0  # It covers the interval of a refused viewer's retries.
 _RESERVATION_DURATION_S = RECOVERY_BOUND_S / 4  # For the viewer's round trips after a redirect.
+_MAX_REPORTED_FREE_MBPS = 200.0  # Above the rate of any channel for viewers.
 _RATE_TOLERANCE = 0.05  # A smaller relative difference between a received rate and the plan's is noise.
 
 
@@ -137,9 +138,11 @@ class ViewerCapacity:
         refusal = recent_refusal or (self.find_full_reason() if self._allocations else None)
         declared_mbps = self._get_declared_limit_mbps() - max(self._excess_mbps, 0.0)
         free_mbps = min(declared_mbps, self._compute_network_limit_mbps()) - self.admitted_mbps
+        if refusal is None and free_mbps > _MAX_REPORTED_FREE_MBPS:
+            return None
         if refusal is None:  # A channel above the mean rate of the present viewers may still not fit.
             message = f"viewer_egress_mbps or viewer network of {self._plan.name}: {free_mbps:.1f} Mbit/s available"
-            return None if math.isinf(free_mbps) else ViewerShortage(message, round(1000 * free_mbps, 0), False)
+            return ViewerShortage(message, round(1000 * free_mbps, 0), False)
         if self._find_full_cpu_reason(*self._sum_loads()) or self._find_shared_refusal(0.0):
             free_mbps = 0.0
         return ViewerShortage(refusal.message, round(1000 * free_mbps, 0), recent_refusal is not None)
@@ -292,8 +295,7 @@ class ViewerCapacity:
         return sum(each.admitted_load for each in loads), capacity
 
     def _get_declared_limit_mbps(self) -> float:
-        limit_mbps = self._plan.directory.nodes[self._plan.index].viewer_egress_mbps
-        return math.inf if limit_mbps is None else limit_mbps
+        return self._plan.directory.nodes[self._plan.index].viewer_limit_mbps
 
     def _compute_network_limit_mbps(self) -> float:
         if self._pool.congested_share > _FULL_CONGESTED_SHARE and self._allocations:

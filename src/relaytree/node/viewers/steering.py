@@ -125,9 +125,7 @@ class Router:
         return await self.select_edge(channel, [self.plan.index, edge]) is not None
 
     async def reserve_capacity(self, channel: int, edge: int) -> bool:
-        """Return False if `edge` declares a limit and answers that one more viewer of `channel` exceeds it."""
-        if self.plan.directory.nodes[edge].viewer_egress_mbps is None:
-            return True
+        """Return False if `edge` answers that one more viewer of `channel` exceeds its limit."""
         return await self._reserve_capacity(edge, channel, PROBE_TIMEOUT_S) is not False
 
     def subtract_viewer_share(self, channel: int, edge: int) -> None:
@@ -166,12 +164,11 @@ class Router:
         if share is None or not self._may_have_capacity(channel, edge, share):
             return False
         rate_kbps, limit_kbps = self._get_rates_kbps(channel, edge)
-        return math.isinf(limit_kbps) or share >= compute_viewer_share(rate_kbps, limit_kbps)
+        return share >= compute_viewer_share(rate_kbps, limit_kbps)
 
     def _get_rates_kbps(self, channel: int, edge: int) -> tuple[float, float]:
         """Return the rate by which `edge` admits a viewer of `channel`, and its declared limit."""
-        limit_mbps = self.plan.directory.nodes[edge].viewer_egress_mbps
-        limit_kbps = math.inf if limit_mbps is None else max(1000 * limit_mbps, 1.0)
+        limit_kbps = max(1000 * self.plan.directory.nodes[edge].viewer_limit_mbps, 1.0)
         return self.plan.get_descriptor(channel).mean_kbps, limit_kbps
 
     def _discard_probe(self, edge: int) -> None:

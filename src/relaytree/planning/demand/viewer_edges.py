@@ -41,7 +41,7 @@ EDGE_DTYPE = create_dtype(
     home_kbps="f8",
     is_listed="?",
 )
-_UNLIMITED_KBPS = 1e15
+_MAX_CAPACITY_KBPS = 1e15
 
 
 class ViewerEdges:
@@ -59,7 +59,7 @@ class ViewerEdges:
 
     def set_steered_share(self, edge: int, share: float) -> None:
         self.steered_shares[edge] = share
-        self._is_used |= share > 0 and bool(self._edges["capacity_kbps"][edge] < _UNLIMITED_KBPS)
+        self._is_used |= share > 0
 
     def get_deadline_s(self) -> float:
         interval_s = max(_MIN_UPDATE_INTERVAL_S, self._network.state.viewer_counts.size / _UPDATED_PAIRS_PER_S)
@@ -118,8 +118,7 @@ def create_edges(topology: Topology) -> Records:
     """Return a row of EDGE_DTYPE for each node."""
     edges = np.zeros(len(topology.nodes), EDGE_DTYPE)
     edges["node"] = np.arange(len(edges))
-    limits_mbps = [node.viewer_egress_mbps for node in topology.nodes]
-    edges["capacity_kbps"] = [_UNLIMITED_KBPS if limit is None else 1000 * limit for limit in limits_mbps]
+    edges["capacity_kbps"] = [1000 * node.viewer_limit_mbps for node in topology.nodes]
     return edges
 
 
@@ -214,7 +213,7 @@ def _list_edges(
             # Among the edges that suffice, one that has the channel costs nothing, and one with a link costs less.
             is_sufficient = edge.free_kbps >= _REMOVAL_FACTOR * (growth_kbps - free_kbps)
             preference = is_sufficient * (2 * (loads_kbps[index] > 0) + is_linked[index])
-            score = edge.free_kbps / _UNLIMITED_KBPS + preference
+            score = edge.free_kbps / _MAX_CAPACITY_KBPS + preference
             if not edge.is_listed and score > best_score:
                 best_index, best_score = index, score
         if best_index < 0:
