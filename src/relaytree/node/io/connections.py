@@ -19,12 +19,17 @@ READ_EVENTS = select.EPOLLIN | select.EPOLLRDHUP
 TCP_KEEPALIVE_IDLE_S = 60
 # From linux/tcp.h. A Python that was built against old headers, as conda-forge's is, lacks it in `socket`.
 TCP_NOTSENT_LOWAT = 25
+TCP_CC_INFO = 26
 TCP_RTO_MIN_US = 45  # Since Linux 6.15. It also bounds the socket's own delayed acknowledgements.
 # With the default of 200 ms, two lost packets on a thin link exceed the delay bound. See journal/many-machines.md.
 MIN_RETRANSMISSION_TIMEOUT_US = 20_000
 MAX_UNPACED_ROUND_TRIP_US = 200
 BBR_RESTART_INTERVAL_S = 5.0  # Half of the time from a start of BBR to its first PROBE_RTT phase.
 _TCP_INFO_ROUND_TRIP = struct.Struct("=148xI")  # tcpi_min_rtt
+BBR_CHECK_INTERVAL_S = 0.1
+_BBR_INFO = struct.Struct("=II4xI4x")  # tcp_bbr_info: bbr_bw_lo, bbr_bw_hi, bbr_pacing_gain
+_MIN_STARTUP_PACING_GAIN = 2 << 8
+_MAX_JUMBO_FRAME_BYTES = 9216
 
 
 def get_congestion_control(tcp_socket: socket.socket) -> bytes:
@@ -43,13 +48,15 @@ def avoid_pacing(listener: socket.socket) -> bytes | None:
     return default
 
 
-def restore_pacing(tcp_socket: socket.socket, congestion_control: bytes) -> None:
-    """Give an accepted socket `congestion_control`, unless the round trip is that of a local network."""
+def restore_pacing(tcp_socket: socket.socket, congestion_control: bytes) -> bool:
+    """Give an accepted socket `congestion_control` and return True, unless its round trip is a local network's."""
     (round_trip_us,) = _TCP_INFO_ROUND_TRIP.unpack(
         tcp_socket.getsockopt(socket.IPPROTO_TCP, socket.TCP_INFO, _TCP_INFO_ROUND_TRIP.size)
     )
-    if not 0 < round_trip_us <= MAX_UNPACED_ROUND_TRIP_US:
-        tcp_socket.setsockopt(socket.IPPROTO_TCP, socket.TCP_CONGESTION, congestion_control)
+    if 0 < round_trip_us <= MAX_UNPACED_ROUND_TRIP_US:
+        return False
+    tcp_socket.setsockopt(socket.IPPROTO_TCP, socket.TCP_CONGESTION, congestion_control)
+    return True
 
 
 def restart_bbr(tcp_socket: socket.socket) -> None:
@@ -61,6 +68,23 @@ def restart_bbr(tcp_socket: socket.socket) -> None:
     if (congestion_control := get_congestion_control(tcp_socket)).startswith(b"bbr"):
         for name in (b"reno", congestion_control):
             tcp_socket.setsockopt(socket.IPPROTO_TCP, socket.TCP_CONGESTION, name)
+
+
+def is_bbr_limited_below(tcp_socket: socket.socket, rate_kbps: float) -> bool:
+    """Return whether BBR has left its STARTUP phase with a bandwidth estimate below `rate_kbps`.
+
+    After a loss in a quiet scene, that estimate is the scene's rate, and grows by only 25% in eight round trips. See
+    journal/admission-by-lasting-evidence.md.
+    """
+    state = tcp_socket.getsockopt(socket.IPPROTO_TCP, TCP_CC_INFO, _BBR_INFO.size)
+    low_bytes_per_s, high_bytes_per_s, pacing_gain = _BBR_INFO.unpack(state)
+    return bool(pacing_gain < _MIN_STARTUP_PACING_GAIN and high_bytes_per_s << 32 | low_bytes_per_s < 125 * rate_kbps)
+
+
+def get_full_packet_size(tcp_socket: socket.socket) -> int:
+    """Return the payload of the largest packet of `tcp_socket`, or 0 on a loopback device, which drops none."""
+    size = tcp_socket.getsockopt(socket.IPPROTO_TCP, socket.TCP_MAXSEG)
+    return size if size <= _MAX_JUMBO_FRAME_BYTES else 0
 
 
 class PlainConnection:

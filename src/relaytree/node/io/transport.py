@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import math
 import random
 import socket
 import time
@@ -17,9 +18,12 @@ from relaytree.node.forwarding.core import ForwardingCore
 from relaytree.node.forwarding.state import IncomingLink, OutgoingLink
 from relaytree.node.interface import ViewerLoad
 from relaytree.node.io.connections import (
+    BBR_CHECK_INTERVAL_S,
     BBR_RESTART_INTERVAL_S,
     PlainConnection,
     avoid_pacing,
+    get_full_packet_size,
+    is_bbr_limited_below,
     restart_bbr,
     restore_pacing,
 )
@@ -68,14 +72,13 @@ class NetworkNode(ForwardingCore):
         self._refusing_peers: set[int] = set()
         self._viewer_load: ViewerLoad | None = None
         self._congestion_control: bytes | None = None  # The system's default, unless the listener has it.
+        self._paced_sockets: dict[OutgoingLink, socket.socket] = {}  # Those that use it.
 
     @contextlib.asynccontextmanager
     async def serve_links(self) -> AsyncIterator[None]:
         with _create_listener(self._options.listen_address) as listener:
             self._congestion_control = avoid_pacing(listener)
             self._start_task(self._accept_connections(listener))
-            if self._congestion_control is not None:
-                self._start_task(self._restart_bbr_periodically())
             if self._offload is not None:
                 self._start_task(self._offload.run_workers())
             try:
@@ -87,7 +90,7 @@ class NetworkNode(ForwardingCore):
                 await asyncio.wait(self._tasks)
 
     async def probe_peer(self, node: int, timeout_s: float) -> bool | None:
-        if await self._send_probe(node, timeout_s) is not None:
+        if await self._send_probe(node, timeout_s, is_padded=True) is not None:
             return True
         if (address := self._get_node_address(node)) is None:
             return False
@@ -122,7 +125,9 @@ class NetworkNode(ForwardingCore):
         answer = await self._send_probe(node, timeout_s, channel)
         return None if answer is None else answer != handshake.NOT_READY_ANSWER and answer[0] > 0
 
-    async def _send_probe(self, node: int, timeout_s: float, reserved_channel: int = -1) -> bytes | None:
+    async def _send_probe(
+        self, node: int, timeout_s: float, reserved_channel: int = -1, is_padded: bool = False
+    ) -> bytes | None:
         if not 0 <= node < len(self.plan.directory.nodes):
             return None
         try:
@@ -130,7 +135,7 @@ class NetworkNode(ForwardingCore):
                 with contextlib.closing(await self._open_connection(node)) as connection:
                     exchange = Handshake(self._link_secret, self.state.get_node_name(node))
                     hello = Hello(True, self.plan.index, reserved_channel + 1)
-                    await connection.write_all(exchange.create_hello(hello))
+                    await _send_hello(connection, exchange, hello, is_padded)
                     max_size = len(handshake.NOT_READY_ANSWER)
                     answer = await asyncio.get_running_loop().sock_recv(connection.socket, max_size)
             is_refused = not answer
@@ -204,7 +209,7 @@ class NetworkNode(ForwardingCore):
         with contextlib.ExitStack() as stack:
             stack.callback(connection.close)
             exchange = Handshake(self._link_secret, self.state.get_node_name(source))
-            await connection.write_all(exchange.create_hello(Hello(False, self.plan.index, epoch)))
+            await _send_hello(connection, exchange, Hello(False, self.plan.index, epoch), is_padded=True)
             exchange.verify_proof(await connection.read_exactly(handshake.CHALLENGE_SIZE))
             await connection.write_all(exchange.create_confirmation())
             if self._credentials is not None:
@@ -249,12 +254,13 @@ class NetworkNode(ForwardingCore):
             if self.serve_management_connection is not None:
                 self._start_task(self.serve_management_connection(connection.socket, exchange))
             return self.serve_management_connection is not None
+        await connection.read_exactly(len(hello.padding))
         if hello.is_probe:
             free_share = 0 if self._viewer_load is None else self._viewer_load.get_signed_share()
             if hello.epoch and self._viewer_load and not self._viewer_load.reserve_capacity(hello.epoch - 1):
                 free_share = 0
             answer = handshake.encode_probe_answer(free_share)
-            await connection.write_all(answer if self.is_ready() else handshake.NOT_READY_ANSWER)
+            await connection.write_all(hello.padding + (answer if self.is_ready() else handshake.NOT_READY_ANSWER))
             return False
 
         async def write_within_reservation(data: bytes) -> None:
@@ -262,25 +268,34 @@ class NetworkNode(ForwardingCore):
                 await asyncio.sleep(HANDSHAKE_POLL_INTERVAL_S)
             await connection.write_all(data)
 
-        await write_within_reservation(exchange.create_challenge())
+        await write_within_reservation(hello.padding + exchange.create_challenge())
         exchange.verify_proof(await connection.read_exactly(handshake.PROOF_SIZE))
         if self._credentials is not None:
             connection = self._credentials.wrap_socket(connection.socket, is_server=True)
             self._verify_identity(await connection.run_tls_handshake(write_within_reservation), hello.target)
-        if self._congestion_control is not None:
-            restore_pacing(connection.socket, self._congestion_control)
+        is_paced = self._congestion_control is not None and restore_pacing(connection.socket, self._congestion_control)
         link = self.links.outgoing.attach_target(hello.target, hello.epoch, connection)
         if link is not None:
             self._register_connection(connection, link)
             self.schedule_processing()
+        if link is not None and is_paced:
+            if not self._paced_sockets:
+                self._start_task(self._keep_bbr_in_startup())
+            self._paced_sockets[link] = connection.socket
         return link is not None
 
-    async def _restart_bbr_periodically(self) -> None:
-        while True:
-            await asyncio.sleep(BBR_RESTART_INTERVAL_S)
-            for link in self.state.outgoing_links.values():
-                if isinstance(link.shaper.connection, PlainConnection):
-                    restart_bbr(link.shaper.connection.socket)
+    async def _keep_bbr_in_startup(self) -> None:
+        """A link's reservation, and no estimate below it, limits how quickly its rate can rise."""
+        restart_time_s = time.monotonic() + BBR_RESTART_INTERVAL_S
+        while self._paced_sockets:
+            await asyncio.sleep(BBR_CHECK_INTERVAL_S)
+            if is_restart_due := time.monotonic() >= restart_time_s:
+                restart_time_s = time.monotonic() + BBR_RESTART_INTERVAL_S
+            for link, tcp_socket in list(self._paced_sockets.items()):
+                if tcp_socket.fileno() < 0:
+                    del self._paced_sockets[link]
+                elif is_restart_due or (link.downstreams and is_bbr_limited_below(tcp_socket, link.shaper.rate_kbps)):
+                    restart_bbr(tcp_socket)
 
     def _register_connection(self, connection: PlainConnection, link: IncomingLink | OutgoingLink) -> None:
         self._poller.register_connection(connection, link)
@@ -291,6 +306,14 @@ class NetworkNode(ForwardingCore):
         name, expected_name = identity.name, self.state.get_node_name(node)
         if name != expected_name:
             raise LinkProtocolError(f"the peer's certificate names {name!r}; expected {expected_name!r}")
+
+
+async def _send_hello(connection: PlainConnection, exchange: Handshake, hello: Hello, is_padded: bool) -> None:
+    """With `is_padded`, return once a full packet has crossed the path in each direction."""
+    padding_size = get_full_packet_size(connection.socket) if is_padded else 0
+    hello = hello._replace(padding_unit_count=math.ceil(padding_size / handshake.PADDING_UNIT_BYTES))
+    await connection.write_all(exchange.create_hello(hello) + hello.padding)
+    await connection.read_exactly(len(hello.padding))
 
 
 def _create_listener(address: str) -> socket.socket:

@@ -4,6 +4,9 @@ target -> source  hello: magic, version, purpose, the target's index and epoch, 
 source -> target  a nonce and a proof; sent only when the source has that epoch and it contains the link
 target -> source  a proof
 
+The hello can announce padding, which follows it and precedes the source's answer. That fills a packet in each
+direction, so a path that drops the packets of frames passes no handshake or probe either.
+
 A probe ends after the hello, which the source answers with one byte: its free viewer capacity, from 0 to 255.
 An overloaded source sends 1 before that byte, which alone reads as the least capacity.
 A source that is not ready answers with `NOT_READY_ANSWER`, whose first byte alone reads as no capacity.
@@ -21,8 +24,9 @@ from relaytree.node.links.wire import LinkProtocolError
 MAGIC, MANAGEMENT_MAGIC = b"RLYT", b"RLYM"
 PROTOCOL_VERSION = 2
 NOT_READY_ANSWER = b"\0\1"
+PADDING_UNIT_BYTES = 128  # The purpose byte has the number of these units above its probe flag.
 NONCE_SIZE = PROOF_SIZE = 16
-_HELLO_FIELDS = struct.Struct(f"!4sB?HQ{NONCE_SIZE}s")
+_HELLO_FIELDS = struct.Struct(f"!4sBBHQ{NONCE_SIZE}s")
 HELLO_SIZE = _HELLO_FIELDS.size + PROOF_SIZE
 CHALLENGE_SIZE = NONCE_SIZE + PROOF_SIZE
 
@@ -32,6 +36,11 @@ class Hello(NamedTuple):
     target: int
     epoch: int  # In a probe: 0, or 1 plus the channel for whose next viewer it reserves capacity.
     is_management: bool = False
+    padding_unit_count: int = 0
+
+    @property
+    def padding(self) -> bytes:
+        return bytes(self.padding_unit_count * PADDING_UNIT_BYTES)
 
 
 class Handshake:
@@ -41,17 +50,18 @@ class Handshake:
         self._transcript = hmac.new(secret, source_name.encode() + b"\0", "sha256")
 
     def create_hello(self, hello: Hello) -> bytes:
-        magic, fields = MANAGEMENT_MAGIC if hello.is_management else MAGIC, (hello.is_probe, hello.target, hello.epoch)
+        magic = MANAGEMENT_MAGIC if hello.is_management else MAGIC
+        fields = hello.padding_unit_count << 1 | hello.is_probe, hello.target, hello.epoch
         return self.append_proof(_HELLO_FIELDS.pack(magic, PROTOCOL_VERSION, *fields, secrets.token_bytes(NONCE_SIZE)))
 
     def verify_hello(self, message: bytes) -> Hello:
-        magic, version, is_probe, target, epoch, _ = _HELLO_FIELDS.unpack_from(message)
+        magic, version, purpose, target, epoch, _ = _HELLO_FIELDS.unpack_from(message)
         if magic not in (MAGIC, MANAGEMENT_MAGIC):
             raise LinkProtocolError(f"the connection starts with {magic!r}; expected {MAGIC!r}")
         if version != PROTOCOL_VERSION:
             raise LinkProtocolError(f"the peer uses link protocol version {version}; expected {PROTOCOL_VERSION}")
         self.verify_proof(message)
-        return Hello(is_probe, target, epoch, magic == MANAGEMENT_MAGIC)
+        return Hello(bool(purpose & 1), target, epoch, magic == MANAGEMENT_MAGIC, purpose >> 1)
 
     def create_challenge(self) -> bytes:
         return self.append_proof(secrets.token_bytes(NONCE_SIZE))
