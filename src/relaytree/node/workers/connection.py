@@ -74,6 +74,7 @@ class Connection:
         "format",
         "id",
         "is_blocked",
+        "is_buffering",
         "is_handshaking",
         "is_starting",
     )
@@ -83,6 +84,7 @@ class Connection:
     ) -> None:
         self.id, self._descriptor, self._tls, self._listener = connection_id, descriptor, tls, listener
         self.is_blocked = False  # Output is queued until `resume_writing`, or the connection is closed.
+        self.is_buffering = False  # The client has closed its receive window since the present backlog began.
         self.is_handshaking = False  # From the answer to its ClientHello until its first plaintext.
         # `OutputScheduler` owns these three.
         self.format: StreamFormat | None = None
@@ -164,9 +166,13 @@ class Connection:
 
     def count_congested_bytes(self) -> int:
         """Return the bytes that wait in the kernel for the network; none if they wait for the client to read."""
-        info = self._socket.getsockopt(socket.IPPROTO_TCP, socket.TCP_INFO, _TCP_INFO.size)
-        segment_size, unacknowledged_count, unsent_bytes, window = _TCP_INFO.unpack(info.ljust(_TCP_INFO.size, b"\0"))
+        segment_size, unacknowledged_count, unsent_bytes, window = self._read_tcp_info()
         return int(unsent_bytes) if window > (unacknowledged_count + 2) * segment_size else 0
+
+    def detect_buffering(self) -> None:
+        if not self.is_buffering:
+            segment_size, _, _, window = self._read_tcp_info()
+            self.is_buffering = window < segment_size
 
     def enable_reset_on_close(self) -> None:
         """Make every close an error for the peer, also that by the kernel after the death of this process."""
@@ -187,6 +193,10 @@ class Connection:
             self._socket.close()
             self._descriptor, self.is_blocked = -1, True
             self._listener.handle_closed(self)
+
+    def _read_tcp_info(self) -> tuple[int, ...]:
+        info = self._socket.getsockopt(socket.IPPROTO_TCP, socket.TCP_INFO, _TCP_INFO.size)
+        return _TCP_INFO.unpack(info.ljust(_TCP_INFO.size, b"\0"))
 
     def _send_final_alert(self) -> None:
         if self._tls is not None and not self._is_reset_on_close:
@@ -209,6 +219,7 @@ class Connection:
         if unsent_bytes:
             self.is_blocked, self._unsent = True, b"".join(buffers)[sent_bytes:]
             self._loop.add_writer(self._descriptor, self._handle_writable)
+            self.detect_buffering()
 
     def _handle_readable(self) -> None:
         self._loop.remove_reader(self._descriptor)

@@ -18,7 +18,6 @@ from relaytree.node.timing import GAP_TIMEOUT_S, HEARTBEAT_INTERVAL_S, RECOVERY_
 from relaytree.node.workers.connection import MAX_SEGMENT_BYTES, Chunk, Connection, Segment, split_segments
 from relaytree.node.workers.messages import Report, StreamFormat
 
-MAX_BACKLOG_AGE_S = 3.0  # A viewer is too slow if output has waited this long for its socket.
 MAX_BATCHING_S = 0.07
 LOAD_SMOOTHING_WEIGHT = 0.15  # Of each report.
 # Batching grows from nothing to its maximum between these shares of the time spent on live output.
@@ -218,7 +217,7 @@ class OutputScheduler:
                 first_chunk.following_chunks = following_chunks
                 first_chunk.segments = encode_body([each.data for each in written_chunks], stream_format.is_chunked)
             stream.send_segments(first_chunk.segments)
-            self._record_writes(written_chunks, 1)
+            self._record_writes(written_chunks, 1, stream.is_buffering)
         return written_chunks
 
     def _observe_time(self) -> float:
@@ -230,12 +229,14 @@ class OutputScheduler:
         self._observed_time_s = now_s
         return now_s
 
-    def _record_writes(self, chunks: list[Chunk], stream_count: int) -> None:
+    def _record_writes(self, chunks: list[Chunk], stream_count: int, is_buffering: bool = False) -> None:
+        """A wait for the client's receive window is part of its own buffer, and no delay of the overlay."""
         wall_time_s = time.time()
         for chunk in chunks:
             self._sent_bytes += stream_count * len(chunk.data)
             if chunk.origin_time_s:
-                self._record_delay(wall_time_s - chunk.origin_time_s, stream_count)
+                wait_s = time.monotonic() - chunk.arrival_time_s if is_buffering else 0.0
+                self._record_delay(wall_time_s - wait_s - chunk.origin_time_s, stream_count)
 
     def _record_delay(self, delay_s: float, stream_count: int) -> None:
         self._delay_frame_counts[bisect.bisect_left(_DELAY_BUCKET_BOUNDS_S, delay_s)] += stream_count

@@ -16,7 +16,8 @@ from relaytree.node.timing import MAX_LAG_S
 from relaytree.node.workers import messages
 from relaytree.node.workers.connection import Chunk, Connection, split_segments
 from relaytree.node.workers.messages import Command, CommandBatch, Event, RecordReference
-from relaytree.node.workers.output import MAX_BACKLOG_AGE_S, OutputScheduler, encode_body
+from relaytree.node.workers.output import OutputScheduler, encode_body
+from relaytree.node.workers.slow_viewers import list_slow_streams
 
 if TYPE_CHECKING:
     from relaytree.node.tls.session import TlsSession
@@ -148,16 +149,18 @@ class Worker:
         return Chunk(data, time_s, origin_time_us / 1e6)
 
     def _send_report(self, number: int) -> None:
-        streams, expiry_time_s = list(self._streams.values()), time.monotonic() - MAX_BACKLOG_AGE_S
+        streams = list(self._streams.values())
         samples = random.sample(streams, _SAMPLED_SOCKET_COUNT) if len(streams) >= MIN_SAMPLED_STREAM_COUNT else []
         congested_count = sum(map(_is_congested, samples))
         blocked_streams = [stream for stream in streams if stream.is_blocked]
         live_share = 1 - len(blocked_streams) / max(len(streams), 1)
-        for stream in blocked_streams:
-            if stream.chunks and stream.chunks[0].arrival_time_s < expiry_time_s:
-                backlog_bytes = sum(len(chunk.data) for chunk in stream.chunks)
-                message = f"the viewer is {backlog_bytes} bytes behind; the limit is {MAX_BACKLOG_AGE_S:g} s"
-                self._fail_stream(stream, Refusal("slow_viewer", message))
+        for stream in streams:
+            if stream.is_blocked:
+                stream.detect_buffering()
+            elif not stream.chunks:
+                stream.is_buffering = False
+        for stream, refusal in list_slow_streams(blocked_streams, time.monotonic()):
+            self._fail_stream(stream, refusal)
         self._cached_chunks.clear()
         self._add_event(self._scheduler.create_report(number, live_share, len(samples), congested_count))
 
