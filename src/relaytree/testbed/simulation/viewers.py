@@ -69,13 +69,13 @@ class Viewers:
         self.max_waiting_viewer_count = max(self.max_waiting_viewer_count, int(self._waiting["viewers"].sum()))
 
     def end_refused_pairs(self, channels: list[int], now_s: float) -> None:
-        """End the served pairs that the plan refuses, at once for `channels`. Their viewers request them again."""
+        """End the served pairs that the plan refuses for delay, and all refused ones of `channels`. They ask again."""
         refusals = self._network.plan.refusals
         refusals = refusals[self._states[refusals["channel"], refusals["edge"]] == _SERVED]
         keys = compute_table_keys(refusals).tolist()
         times_s = [self._revocation_times_s.get(key, now_s + REVOCATION_TIMEOUT_S) for key in keys]
         self._revocation_times_s = dict(zip(keys, times_s, strict=True)) if self.has_leader else {}
-        is_due = (np.array(times_s) <= now_s) & (refusals["resource"] != Resource.PATH)
+        is_due = (np.array(times_s) <= now_s) & (refusals["resource"] == Resource.DELAY)
         if not len(refusals := refusals[is_due | np.isin(refusals["channel"], channels)]):
             return
         requests = np.zeros(len(refusals), _REQUEST_DTYPE)
