@@ -22,7 +22,7 @@ from typing import NamedTuple
 from relaytree.node.links.wire import LinkProtocolError
 
 MAGIC, MANAGEMENT_MAGIC = b"RLYT", b"RLYM"
-PROTOCOL_VERSION = 2
+PROTOCOL_VERSION = 3
 NOT_READY_ANSWER = b"\0\1"
 PADDING_UNIT_BYTES = 128  # The purpose byte has the number of these units above its probe flag.
 NONCE_SIZE = PROOF_SIZE = 16
