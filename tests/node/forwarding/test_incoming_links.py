@@ -10,7 +10,6 @@ from hypothesis import strategies as st
 from relaytree.model.node_plan import NO_NODE
 from relaytree.node.forwarding.channel_table import STAGE_SIZE
 from relaytree.node.links.wire import Heartbeat, LinkProtocolError, encode_frame, encode_message, split_frames
-from relaytree.node.timing import CHILD_TIMEOUT_S
 from tests.support.forwarding.overlay import DEFAULT_CHANNEL, Overlay
 
 PARENTS, RELAY, CHILD = (1, 2), 3, 4  # The relay receives each channel from the parent with that index.
@@ -97,21 +96,3 @@ def test_relay_that_is_paused_after_its_reads_writes_only_after_reading_again(mo
     monkeypatch.setattr(relay.state, "clock", lambda: next(times_s, now_s + pause_s))
     relay._core.process_events()
     assert (shaper.sent_bytes > sent_bytes) == is_written
-
-
-@pytest.mark.xfail(reason="CL2", strict=True, raises=AssertionError)
-def test_relay_that_is_paused_just_before_its_write_sends_nothing_after_the_childs_timeout(monkeypatch):
-    relay = SteadyRelay()
-    relay.receive_chunks([(0, b"".join(relay.create_frames(0, 3).values()))])
-    connection, read_time_s = relay.state.outgoing_links[CHILD].shaper.connection, relay.state.clock()
-    send_buffers, write_times_s = connection.send_buffers, []
-
-    def send_after_pause(buffers):
-        connection.process.network.now_s += 2 * CHILD_TIMEOUT_S
-        if size := send_buffers(buffers):
-            write_times_s.append(relay.state.clock())
-        return size
-
-    monkeypatch.setattr(connection, "send_buffers", send_after_pause)
-    relay._core.process_events()
-    assert all(time_s < read_time_s + CHILD_TIMEOUT_S for time_s in write_times_s)

@@ -5,7 +5,9 @@ import contextlib
 import itertools
 import os
 import random
+import select
 import socket
+import struct
 import time
 
 import psutil
@@ -32,6 +34,7 @@ from tests.support.waiting import wait_until
 
 CHANNEL = Channel("channel", 0, bitrate_kbps=400_000, fps=30, keyframe_interval_s=2, keyframe_ratio=2)
 LIMIT_KBPS = 1_000_000
+TCP_INFO_BYTES_SENT = struct.Struct("=200xQ")
 CHAIN = {1: (0, NO_NODE), 2: (1, NO_NODE)}
 # Generated in advance: the nodes share the test's event loop, and discard their links after a pause of over 1 s.
 RANDOM_BYTES = random.randbytes(2 * MAX_FRAME_SIZE_BYTES)
@@ -113,6 +116,31 @@ async def test_busy_tls_links_move_to_workers_and_survive_their_failure(
         await wait_until(lambda: all(each.socket.fileno() < 0 for each in connections) and not worker.is_running())
         await wait_until(lambda: nodes[2].state.counters.link_failure_count and nodes[2].state.channels[0].is_steady)
         await assert_delivery(nodes[0], listener)
+
+
+@pytest.mark.parametrize("uses_tls", [False, True])
+async def test_relay_that_is_paused_just_before_its_write_sends_nothing_after_the_childs_close(
+    addresses, credentials, uses_tls
+):
+    nodes = [create_node(index, addresses, credentials=credentials[index] if uses_tls else None) for index in range(3)]
+    async with serve_nodes(nodes, addresses) as (origin, relay, child):
+        await assert_delivery(origin, await watch_channel(child))
+        connection = relay.state.outgoing_links[2].shaper.connection
+        link = child.state.incoming_links[1]
+        # Nothing below yields to the event loop, so the relay is paused. Unread data would cause a reset by itself.
+        with contextlib.suppress(BlockingIOError):
+            link.connection.socket.recv(1 << 20)
+        child.links.incoming.close_link(link)
+        assert select.select([connection.socket], [], [], 1)[0]
+        sent_size = read_transmitted_size(connection.socket)
+        connection.send_buffers([bytes(200_000)])
+        assert read_transmitted_size(connection.socket) == sent_size > 0
+
+
+def read_transmitted_size(tcp_socket) -> int:
+    return TCP_INFO_BYTES_SENT.unpack(
+        tcp_socket.getsockopt(socket.IPPROTO_TCP, socket.TCP_INFO, TCP_INFO_BYTES_SENT.size)
+    )[0]
 
 
 async def test_child_confirms_the_bytes_that_it_has_read(addresses):

@@ -161,6 +161,10 @@ class PlainConnection:
     def set_unsent_limit(self, size: int) -> None:
         self.socket.setsockopt(socket.IPPROTO_TCP, TCP_NOTSENT_LOWAT, size)
 
+    def enable_reset_on_close(self) -> None:
+        """Make `close` send a reset, after which the peer's kernel discards every write, even one that has begun."""
+        self.socket.setsockopt(socket.SOL_SOCKET, socket.SO_LINGER, struct.pack("ii", 1, 0))
+
     def close(self) -> None:
         if self.socket.fileno() >= 0:
             self.close_callback()

@@ -215,6 +215,8 @@ class NetworkNode(ForwardingCore):
             if self._credentials is not None:
                 connection = self._credentials.wrap_socket(connection.socket, is_server=False)
                 self._verify_identity(await connection.run_tls_handshake(connection.write_all), source)
+            # The planner releases a link that its target has closed, although the source may be paused before a write.
+            connection.enable_reset_on_close()
             stack.pop_all()
         return connection
 
