@@ -114,7 +114,8 @@ def create_status(node: NodeState, is_draining: bool) -> NodeStatus:
 
 
 def _create_channel_status(node: NodeState, channel: Channel) -> ChannelStatus:
-    upstreams = [upstream for upstream in channel.get_upstreams() if upstream.phase is Phase.GRANTED]
+    upstreams = [upstream for upstream in channel.get_upstreams() if upstream.phase in (Phase.STANDBY, Phase.GRANTED)]
+    upstreams.sort(key=lambda upstream: upstream.grant_time_s, reverse=True)
     return ChannelStatus(
         parents=[node.get_node_name(upstream.link.source) for upstream in upstreams],
         children=[node.get_node_name(downstream.link.target) for downstream in channel.get_granted_downstreams()],

@@ -27,11 +27,15 @@ from relaytree.node.links.shaper import Clock, Connection, Shaper
 from relaytree.node.links.wire import (
     MAX_VIEWER_COUNT,
     ChildMessage,
+    Grant,
     Heartbeat,
+    Keepalive,
     LagReport,
     ParentMessage,
+    PathNotice,
     PathState,
     Prepare,
+    ReplayLimit,
     RequestKind,
     encode_message,
 )
@@ -74,11 +78,12 @@ class Environment(Protocol):
 
 
 class Phase(Enum):
-    """The progress of a subscription. Only a move passes through the first two."""
+    """The progress of a subscription. A join or a repair is only `PENDING` and `GRANTED`; see `moves`."""
 
     PREPARING = auto()
     READY = auto()
     PENDING = auto()
+    STANDBY = auto()
     GRANTED = auto()
 
 
@@ -98,6 +103,8 @@ class IncomingLink:
     min_round_trip_ms: float = math.inf
     round_trips_ms: deque[float] = field(default_factory=lambda: deque(maxlen=ROUND_TRIP_SAMPLE_COUNT))
     move_hold_time_s: float = -math.inf  # When a move last waited because of `unplanned_delay_ms`.
+    move_window_kbps: float = 0.0  # The load that moves may still add at `move_window_time_s`.
+    move_window_time_s: float = -math.inf
     lag: LagMeter = field(default_factory=LagMeter)
     capacity: CapacityEstimator = field(default_factory=CapacityEstimator)
     saturation: SaturationMeter = field(default_factory=SaturationMeter)
@@ -200,6 +207,17 @@ class OutgoingLink:
         self.speculative_limit_kbps = 0
 
 
+@dataclass(slots=True)
+class Standby:
+    """A granted move that no stream depends on yet. See `moves`."""
+
+    grant: Grant
+    timely_start_s: float  # Since then, the new path has reached every checkpoint in time.
+    checkpoint_time_s: float
+    checkpoint_sequence: int = 0  # The last frame of the old path at that time.
+    messages: list[bytes | Keepalive | PathNotice | ReplayLimit] = field(default_factory=list)  # Since `grant`.
+
+
 @dataclass(slots=True, eq=False)
 class Upstream:
     """A subscription as its child sees it."""
@@ -219,6 +237,7 @@ class Upstream:
     is_behind_origin: bool = False  # As last told to the parent.
     requested_ranges: list[FrameRange] = field(default_factory=list)  # As last told to the parent.
     grant_time_s: float = math.inf
+    standby: Standby | None = None  # In `Phase.STANDBY`.
     grant_sequence: int = 0  # The parent sends the frames above this one as live frames.
     overlap_sequence: int = 0  # The first frame that the previous parent had not sent at the grant.
     trial_end_s: float = -math.inf  # Until this time no stream may depend on it, because its path may be overloaded.
@@ -237,6 +256,11 @@ class Upstream:
     @property
     def is_healthy(self) -> bool:
         return self.path_state is PathState.HEALTHY
+
+    @property
+    def is_subscribed(self) -> bool:
+        """Whether `Subscribe` has been sent, so that the parent may be sending the channel."""
+        return self.phase not in (Phase.PREPARING, Phase.READY)
 
     @property
     def is_repair(self) -> bool:
@@ -390,8 +414,8 @@ class Channel:
 
     @property
     def is_frozen(self) -> bool:
-        """Whether the watermark must not rise, because the node may have another parent than `active`."""
-        has_request = self.candidate is not None and self.candidate.phase is Phase.PENDING
+        """Whether the watermark must not follow that of `active`, because the node may have another parent."""
+        has_request = self.candidate is not None and self.candidate.is_subscribed
         return self.active is None or self.previous is not None or has_request
 
     @property

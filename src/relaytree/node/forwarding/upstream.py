@@ -4,6 +4,7 @@ Messages only record facts. `update_upstreams` then derives every request from t
 which failures, epochs and answers arrive does not matter.
 """
 
+import contextlib
 import math
 
 from relaytree.model.node_plan import NO_NODE
@@ -12,7 +13,7 @@ from relaytree.model.rate_requests import Purpose
 from relaytree.model.refusal import Refusal
 from relaytree.model.topology import DEFAULT_DELAY_BOUND_MS
 from relaytree.node import timing
-from relaytree.node.forwarding import frames
+from relaytree.node.forwarding import frames, moves
 from relaytree.node.forwarding.parent_selection import (
     Demand,
     compute_demand,
@@ -28,12 +29,21 @@ from relaytree.node.forwarding.parent_selection import (
     select_parent_for_late_path,
 )
 from relaytree.node.forwarding.revocation import check_path_delay
-from relaytree.node.forwarding.state import Channel, IncomingLink, NodeState, Phase, Upstream, has_count_changed
+from relaytree.node.forwarding.state import (
+    Channel,
+    IncomingLink,
+    NodeState,
+    Phase,
+    Standby,
+    Upstream,
+    has_count_changed,
+)
 from relaytree.node.links.wire import (
     CycleProbe,
     Grant,
     Keepalive,
     LinkProtocolError,
+    MessageKind,
     PathNotice,
     PathState,
     Ping,
@@ -117,6 +127,9 @@ class UpstreamManager:
             if message.subscription_id == upstream.subscription_id:
                 self._handle_answer(upstream, message)
                 self._node.mark_changed(channel)
+        elif upstream.phase is Phase.STANDBY:
+            moves.hold_message(upstream, message)
+            self._node.mark_changed(channel)
         elif upstream.phase is not Phase.GRANTED:
             return
         elif isinstance(message, Keepalive):
@@ -171,7 +184,7 @@ class UpstreamManager:
     def close_upstream(self, upstream: Upstream, is_known_to_parent: bool = False) -> None:
         """End a subscription at once: its frames are discarded from now on, so no acknowledgement is required."""
         node, channel, link = self._node, upstream.channel, upstream.link
-        if upstream.phase in (Phase.PENDING, Phase.GRANTED):
+        if upstream.is_subscribed:
             fields = channel.index, link.source, node.plan.index, upstream.subscription_id
             node.record_subscription_event("subscription_closed", *fields)
         del link.upstreams[channel.index]
@@ -322,6 +335,8 @@ class UpstreamManager:
     def update_upstreams(self, channel: Channel, now_s: float) -> PathState:
         """Open and close subscriptions for a channel that has viewers or children; return the state of its path."""
         missing_frames.update_ranges(channel, now_s)
+        if channel.candidate is not None and channel.candidate.phase is Phase.STANDBY:
+            self._advance_standby(channel.candidate, now_s)
         _adopt_takeover(channel)
         self._close_obsolete_upstreams(channel, now_s)
         if channel.is_healthy:
@@ -340,7 +355,7 @@ class UpstreamManager:
         ]
         if channel.candidate is not None and not channel.is_healthy:
             deadlines_s.append(channel.candidate.probe_time_s)
-        if channel.candidate is not None and channel.candidate.phase is Phase.READY:
+        if channel.candidate is not None and channel.candidate.phase in (Phase.READY, Phase.STANDBY):
             deadlines_s.append(now_s + timing.HEARTBEAT_INTERVAL_S)
         if channel.is_shed or channel.is_held:
             deadlines_s.append(now_s + timing.CHECK_INTERVAL_S)
@@ -368,16 +383,47 @@ class UpstreamManager:
             self._handle_grant(upstream, answer)
 
     def _handle_grant(self, upstream: Upstream, grant: Grant) -> None:
-        node, channel, now_s = self._node, upstream.channel, self._node.clock()
-        live_sequence = upstream.grant_sequence = grant.state.last_sequence
-        upstream.phase, upstream.delay_ms, upstream.grant_time_s = Phase.GRANTED, grant.delay_ms, now_s
-        upstream.last_sequence, upstream.excess_delay_ms = live_sequence, grant.excess_delay_ms
-        self._adopt_slowness(upstream, grant.is_slow)
+        channel, now_s = upstream.channel, self._node.clock()
+        upstream.last_sequence = upstream.grant_sequence = grant.state.last_sequence
+        upstream.delay_ms, upstream.excess_delay_ms = grant.delay_ms, grant.excess_delay_ms
+        upstream.grant_time_s, upstream.deadline_s = now_s, math.inf
         trials.start_trial(upstream, grant.trial_ms / 1000, now_s)
+        if upstream.kind is RequestKind.MOVE and channel.is_healthy:
+            upstream.phase, upstream.standby = Phase.STANDBY, Standby(grant, now_s, now_s)
+        else:
+            self._activate_upstream(upstream, grant)
+
+    def _advance_standby(self, upstream: Upstream, now_s: float) -> None:
+        node, channel, standby = self._node, upstream.channel, upstream.standby
+        assert standby is not None
+        decision = moves.decide_move(node, upstream, now_s)
+        if decision is moves.Decision.COMPLETE:
+            self._activate_upstream(upstream, standby.grant)
+            for message in standby.messages:
+                if isinstance(message, Keepalive | PathNotice | ReplayLimit):
+                    self.handle_message(upstream.link, message)
+                elif message[0] == MessageKind.FRAME:
+                    frames.receive_live_frame(node, upstream, message)
+                else:
+                    with contextlib.suppress(LinkProtocolError):  # It contradicts a fragment of the old parent.
+                        frames.receive_fragment(node, upstream, message)
+            missing_frames.update_ranges(channel, now_s)
+        elif decision is moves.Decision.ABANDON:
+            if upstream.is_healthy and now_s < upstream.trial_end_s:
+                node.avoid_link(upstream.link, timing.AVOIDANCE_DURATION_S)
+            name = node.get_node_name(upstream.link.source)
+            self.fail_upstream(upstream, Refusal("unreachable", f"the path through {name} does not carry the channel"))
+        elif channel.active is not None:  # No parent has a lower watermark, so no descendant has a higher one.
+            channel.watermark = max(channel.watermark, min(channel.active.watermark, upstream.watermark))
+
+    def _activate_upstream(self, upstream: Upstream, grant: Grant) -> None:
+        node, channel, now_s = self._node, upstream.channel, self._node.clock()
+        upstream.phase, upstream.standby = Phase.GRANTED, None
+        self._adopt_slowness(upstream, grant.is_slow)
         channel.active, channel.previous, channel.candidate = upstream, channel.active, None
         if (previous := channel.previous) is not None:
             overlap_s = timing.GAP_TIMEOUT_S if upstream.is_repair else timing.OVERLAP_DURATION_S
-            previous.deadline_s = max(now_s + overlap_s, upstream.trial_end_s)
+            previous.deadline_s = now_s + overlap_s
             upstream.overlap_sequence = max(channel.buffer, default=previous.grant_sequence) + 1
         if channel.previous is not None and channel.previous.is_healthy:
             frames.receive_keepalive(node, upstream, grant.state)  # It may have overtaken its copy on the old path.
@@ -402,7 +448,7 @@ class UpstreamManager:
         node.counters.switchover_count += upstream.kind is RequestKind.MOVE and channel.previous is not None
         if channel.watcher is not None and (channel.listener is None or channel.loss_time_s is not None):
             channel.listener = channel.watcher
-            channel.listener.handle_grant(live_sequence)
+            channel.listener.handle_grant(upstream.grant_sequence)
 
     def _is_late_failover(self, channel: Channel, grant: Grant) -> bool:
         """Return whether the new origin's first frames would be late for streams that the former one kept live."""
@@ -426,11 +472,6 @@ class UpstreamManager:
         elif not (link.is_slow(now_s) or link.capacity.is_lagging or node.overload.is_shortage_widespread(now_s)):
             upstream.channel.slow_path_time_s = -math.inf
 
-    def _has_failed_trial(self, active: Upstream, previous: Upstream) -> bool:
-        fps = self._node.plan.directory.channels[active.channel.index].fps
-        is_behind = previous.last_sequence - active.last_sequence > 1 + fps * timing.MAX_LAG_S
-        return is_behind or active.link.capacity.is_short or active.link.capacity.is_lagging
-
     def _close_obsolete_upstreams(self, channel: Channel, now_s: float) -> None:
         active, previous, candidate = channel.active, channel.previous, channel.candidate
         if candidate is not None and now_s >= candidate.deadline_s and candidate.link.capacity.is_lagging:
@@ -444,17 +485,8 @@ class UpstreamManager:
             self.fail_upstream(candidate, Refusal("unreachable", f"{name} does not receive the channel either"))
         if active is None or previous is None:
             return
-        if previous.is_healthy and previous.pacing_state.lag_ms and not active.is_repair:
-            # A catch-up has begun during the move. Only the previous parent is sure to have the frames in between.
-            previous.deadline_s = max(previous.deadline_s, active.grant_time_s + timing.GAP_TIMEOUT_S)
-            if now_s >= active.grant_time_s + timing.PARENT_TIMEOUT_S:
-                self._node.note_slow_path(channel)
         if previous.is_healthy and not active.is_healthy:
             self.close_upstream(active)
-        elif previous.is_healthy and now_s < active.trial_end_s:
-            if self._has_failed_trial(active, previous):
-                self._node.avoid_link(active.link, timing.AVOIDANCE_DURATION_S)
-                self.close_upstream(active)
         elif (
             not missing_frames.is_frame_missing(channel, active.grant_sequence)
             or (previous.is_healthy and channel.buffer.has_frames(active.overlap_sequence, active.grant_sequence))
@@ -700,8 +732,10 @@ class UpstreamManager:
         link = upstream.link
         if link.unplanned_delay_ms:
             link.move_hold_time_s, link.ping_time_s = now_s, min(link.ping_time_s, now_s + timing.HEARTBEAT_INTERVAL_S)
-        else:
+        elif moves.reserve_window(self._node, upstream, now_s):
             self._send_subscribe(upstream, hop_count, now_s)
+        else:
+            upstream.deadline_s = now_s + timing.PREPARE_TIMEOUT_S
 
     def _send_subscribe(self, upstream: Upstream, hop_count: int, now_s: float) -> None:
         channel = upstream.channel
@@ -736,7 +770,7 @@ class UpstreamManager:
         for upstream in channel.get_upstreams():
             is_available = has_alternative(self._node, channel, upstream.link.source, demand)
             has_changed = is_available != upstream.has_alternative or has_count_changed(upstream.viewer_count, count)
-            if has_changed and upstream.phase in (Phase.PENDING, Phase.GRANTED):
+            if has_changed and upstream.is_subscribed:
                 upstream.has_alternative, upstream.viewer_count = is_available, count
                 update = UpdateDemand(channel.index, is_available, count, upstream.spare_kbps)
                 self._node.send_to_parent(upstream.link, update)

@@ -3,7 +3,7 @@
 from collections.abc import Iterable, Sequence
 
 from relaytree.model.refusal import Refusal
-from relaytree.node.forwarding import frames
+from relaytree.node.forwarding import frames, moves
 from relaytree.node.forwarding.state import IncomingLink, NodeState, Phase
 from relaytree.node.forwarding.upstream import UpstreamManager
 from relaytree.node.links.shaper import TOKEN_WAIT_DURATION_S, Connection
@@ -135,6 +135,9 @@ class IncomingLinkManager:
             return
         upstream = link.upstreams.get(FRAME_ROUTING_HEADER.unpack_from(data)[1])
         if upstream is None or upstream.phase is not Phase.GRANTED:
+            if upstream is not None and upstream.phase is Phase.STANDBY:
+                moves.hold_message(upstream, data)
+                self._node.mark_changed(upstream.channel)
             return
         if data[0] == MessageKind.FRAME:
             frames.receive_live_frame(self._node, upstream, data)

@@ -13,7 +13,7 @@ from operator import attrgetter
 from relaytree.model.refusal import Refusal
 from relaytree.node.forwarding.downstream import DownstreamManager
 from relaytree.node.forwarding.parent_selection import has_unimpaired_alternative
-from relaytree.node.forwarding.state import IncomingLink, NodeState, Upstream
+from relaytree.node.forwarding.state import IncomingLink, NodeState, Phase, Upstream
 from relaytree.node.forwarding.upstream import UpstreamManager
 from relaytree.node.links.capacity import CapacityEstimator
 from relaytree.node.links.wire import LagReport, RequestKind
@@ -289,8 +289,10 @@ class LoadShedder:
 
 
 def _is_replaced(upstream: Upstream, now_s: float) -> bool:
-    """Return whether another subscription is about to take the place of `upstream`."""
+    """Return whether another subscription carries the channel in place of `upstream`, or is about to."""
     channel = upstream.channel
+    if upstream.phase is Phase.READY:
+        return True
     return upstream is channel.previous or (upstream.is_leaving and now_s < channel.leave_time_s + OVERLAP_DURATION_S)
 
 
