@@ -99,9 +99,10 @@ def test_keyframe_without_random_access_indicator_is_recognized(stream_type: int
     assert [segment.is_keyframe for segment in segments] == [True, False, True]
 
 
-def test_audio_only_stream_has_keyframes() -> None:
-    segments = segment_stream(create_tables([(AAC, AUDIO_PID)]), AUDIO, AUDIO)
-    assert [segment.is_keyframe for segment in segments] == [True, True]
+def test_audio_only_stream_has_a_keyframe_after_its_tables() -> None:
+    tables = create_tables([(AAC, AUDIO_PID)])
+    segments = segment_stream(tables + AUDIO + AUDIO + tables + AUDIO)
+    assert [segment.is_keyframe for segment in segments] == [True, False, True]
 
 
 @pytest.mark.parametrize("packet", [CONTINUATION, NULL_PACKET, create_packet(0, b"\0")])

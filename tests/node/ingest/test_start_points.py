@@ -18,7 +18,7 @@ from tests.node.ingest.test_mpegts import (
 MPEG2, OTHER_VIDEO_PID = 0x02, 0x200
 TWO_VIDEO_TABLES = create_tables([(H264, VIDEO_PID), (H264, OTHER_VIDEO_PID)])
 OTHER_CONTINUATION = create_packet(OTHER_VIDEO_PID, b"data")
-OTHER_KEYFRAME = create_packet(OTHER_VIDEO_PID, PES_HEADER + b"\0\0\x01\x65\x88", True) + OTHER_CONTINUATION
+OTHER_KEYFRAME = create_packet(OTHER_VIDEO_PID, PES_HEADER + b"\0\0\x01\x67\0\0\x01\x65\x88", True) + OTHER_CONTINUATION
 OTHER_PICTURE = create_packet(OTHER_VIDEO_PID, PES_HEADER + b"\0\0\x01\x41", True) + OTHER_CONTINUATION
 
 

@@ -125,9 +125,18 @@ class ChannelInput:
         return publisher.frame_count > 0 and now_s < publisher.frame_time_s + self._get_silence_timeout_s(publisher)
 
     def receive_frame(
-        self, publisher: Publisher, payload: bytes, flags: int, is_picture_start: bool, now_s: float, time_us: int
+        self,
+        publisher: Publisher,
+        payload: bytes,
+        flags: int,
+        is_picture_start: bool,
+        now_s: float,
+        time_us: int,
+        has_media: bool = True,
     ) -> Refusal | None:
         """Publish or retain a frame that arrived at the wall-clock time `time_us`. A refusal ends the publisher."""
+        if not has_media:
+            return self._receive_filler(publisher, payload, now_s, time_us)
         if publisher.frame_count:
             publisher.frame_intervals.record_interval(now_s - publisher.frame_time_s)
         if now_s > self._get_report_deadline_s(publisher) or not self.is_sending(publisher, now_s):
@@ -218,6 +227,21 @@ class ChannelInput:
         else:
             self._descriptor, self.deadline_s = compute_declared_descriptor(definition), math.inf
         self._data_plane.report_input(self._channel, self._descriptor, self._is_flowing)
+
+    def _receive_filler(self, publisher: Publisher, payload: bytes, now_s: float, time_us: int) -> Refusal | None:
+        """A multiplexer continues without its input. So such a frame is carried, but its publisher counts as silent."""
+        if now_s >= publisher.frame_time_s + PUBLISHER_IDLE_TIMEOUT_S:
+            return None
+        publisher.frame_count += 1
+        publisher.size_bytes += len(payload)
+        publisher.meter.record_frame(len(payload), False, False, now_s)
+        if publisher.is_standing_by or not self.is_published(publisher):
+            publisher.retain_frame((payload, 0), now_s)
+            return None
+        publisher.source.clock_read_time_s = now_s
+        result = self._data_plane.publish_frame(self._channel, payload, 0, time_us, publisher.source)
+        publisher.source.stall_time_s = now_s + self._get_frame_interval_s(publisher) + MIN_STALL_DURATION_S
+        return result if isinstance(result, Refusal) else None
 
     def _get_frame_interval_s(self, publisher: Publisher) -> float:
         measured_s, declared_s = publisher.frame_intervals.interval_s, self._declared_interval_s

@@ -7,6 +7,7 @@ import math
 import re
 from typing import NamedTuple
 
+from relaytree.model.errors import InputError
 from relaytree.node.ingest.mpegts_packets import (
     PACKET_SIZE,
     get_payload,
@@ -14,12 +15,15 @@ from relaytree.node.ingest.mpegts_packets import (
     is_unit_start,
     read_pid,
 )
+from relaytree.node.ingest.mpegts_parameter_sets import ParameterSets, insert_parameter_sets
+from relaytree.node.ingest.mpegts_stream_types import AV1_CODEC
 
 # After this long without a keyframe, a stream is taken to mark none. It exceeds x264's default interval of 250
 # pictures, and is below the time for which a player's request waits.
 MAX_KEYFRAME_INTERVAL_S = 12.0
 _MAX_LOOKAHEAD_BYTES = 256 * PACKET_SIZE
 _MAX_HEADER_BYTES = 4096
+_MIN_PES_HEADER_BYTES = 9
 
 
 class _Syntax(NamedTuple):
@@ -29,39 +33,95 @@ class _Syntax(NamedTuple):
     picture: re.Pattern[bytes]  # Any picture, up to its type.
     refresh: re.Pattern[bytes]  # A picture that resets the decoder.
     recovery: re.Pattern[bytes]  # With parameters, a point from which decoding converges.
-
-
-def _compile_syntax(*patterns: bytes) -> _Syntax:
-    return _Syntax(*(re.compile(rb"\x00\x00\x01(?:%b)" % pattern, re.DOTALL) for pattern in patterns))
+    delimiter: re.Pattern[bytes]  # A whole access unit delimiter, which precedes the parameter sets.
+    parameter_sets: list[re.Pattern[bytes]]  # The whole units of each type.
 
 
 _NEVER = rb"(?!)"
-_MPEG2_SYNTAX = _compile_syntax(rb"\xb3", rb"\x00..", _NEVER, rb"\x00.[\x08-\x0f\x48-\x4f\x88-\x8f\xc8-\xcf]")
-_SYNTAX_BY_STREAM_TYPE = {
+
+
+def _compile_syntax(
+    *patterns: bytes, delimiter: bytes = _NEVER, parameter_sets: tuple[bytes, ...] = (), unit_end: bytes = b""
+) -> _Syntax:
+    """A parameter set lasts until a start code prefix that `unit_end` follows."""
+
+    def compile_unit(pattern: bytes, prefix: bytes = b"", suffix: bytes = b"") -> re.Pattern[bytes]:
+        return re.compile(rb"%b\x00\x00\x01(?:%b)%b" % (prefix, pattern, suffix), re.DOTALL)
+
+    parameters, picture, refresh, recovery = map(compile_unit, patterns)
+    units = [compile_unit(start, suffix=rb".*?(?=\x00\x00\x01%b|\Z)" % unit_end) for start in parameter_sets]
+    return _Syntax(parameters, picture, refresh, recovery, compile_unit(delimiter, prefix=rb"\x00*"), units)
+
+
+_UNKNOWN_SYNTAX = _compile_syntax(*[_NEVER] * 4)
+# A GOP header precedes an I picture.
+_MPEG2_SYNTAX = _compile_syntax(
+    rb"\xb3",
+    rb"\x00..",
+    rb"\xb8",
+    rb"\x00.[\x08-\x0f\x48-\x4f\x88-\x8f\xc8-\xcf]",
+    parameter_sets=(rb"\xb3",),
+    unit_end=rb"[\x00\xb2\xb8]",
+)
+_SYNTAX_BY_CODEC = {
     0x01: _MPEG2_SYNTAX,
     0x02: _MPEG2_SYNTAX,
     # MPEG-4 part 2
-    0x10: _compile_syntax(rb"[\xb0\xb3]", rb"\xb6.", _NEVER, rb"\xb6[\x00-\x3f]"),
+    0x10: _compile_syntax(
+        rb"[\xb0\x20-\x2f]",
+        rb"\xb6.",
+        rb"\xb3",
+        rb"\xb6[\x00-\x3f]",
+        parameter_sets=(rb"[\xb0\x00-\x2f]",),
+        unit_end=rb"[\xb3\xb6]",
+    ),
     # H.264. Recovery is an I slice, or the recovery point message of periodic intra refresh.
     0x1B: _compile_syntax(
         rb"[\x27\x47\x67]",
         rb"[\x01\x21\x41\x61\x25\x45\x65].",
         rb"[\x25\x45\x65]",
         rb"[\x21\x41\x61][\x88\xb0-\xbf]|\x06\x06",
+        delimiter=rb"\x09.",
+        parameter_sets=(rb"[\x27\x47\x67]", rb"[\x28\x48\x68]"),
     ),
     # H.265
-    0x24: _compile_syntax(rb"[\x40\x42]", rb"[\x00-\x2b]", rb"[\x20-\x2b]", rb"\x4e\x01\x06"),
+    0x24: _compile_syntax(
+        rb"[\x40\x42]",
+        rb"[\x00-\x2b]",
+        rb"[\x20-\x2b]",
+        rb"\x4e\x01\x06",
+        delimiter=rb"\x46..",
+        parameter_sets=(rb"\x40", rb"\x42", rb"\x44"),
+    ),
     # H.266
-    0x33: _compile_syntax(rb"\x00\x79", rb"\x00[\x00-\x5f]", rb"\x00[\x38-\x57]", _NEVER),
+    0x33: _compile_syntax(
+        rb"\x00\x79",
+        rb"\x00[\x00-\x5f]",
+        rb"\x00[\x38-\x57]",
+        _NEVER,
+        delimiter=rb"\x00[\xa0-\xa7].",
+        parameter_sets=(rb"\x00\x71", rb"\x00\x79", rb"\x00\x81"),
+    ),
+    # A refresh is a shown key frame, in an OBU with or without a size field.
+    AV1_CODEC: _compile_syntax(
+        rb"[\x08\x0a]",
+        rb"[\x1a\x32][\x80-\xff]*[\x00-\x7f].|[\x18\x1c\x1e\x30\x34\x36].",
+        rb"(?:(?:[\x1a\x32]|[\x1e\x36].)[\x80-\xff]*[\x00-\x7f]|[\x18\x30]|[\x1c\x34].)[\x10-\x1f]",
+        _NEVER,
+        delimiter=rb"\x12\x00|\x10",
+        parameter_sets=(rb"[\x08\x0a]",),
+    ),
 }
 
 
 class KeyframeDetector:
-    """Follows the packets of one PID."""
+    """Follows the packets of one video PID. Without a syntax for `codec`, only the indicator counts."""
 
-    def __init__(self, stream_type: int) -> None:
-        self._syntax = _SYNTAX_BY_STREAM_TYPE.get(stream_type)
-        self.is_video = self._syntax is not None
+    def __init__(self, codec: int) -> None:
+        self._syntax = _SYNTAX_BY_CODEC.get(codec)
+        self._parameter_sets = ParameterSets(self._syntax.parameter_sets if self._syntax else [])
+        self._has_had_parameters = False
+        self._undecodable_time_s = math.inf  # Of the first keyframe without any parameters before it.
         self._keyframe_time_s = -math.inf
         self._is_in_keyframe = self._is_announced = False
         self._had_indicator = True  # Of the previous picture.
@@ -94,8 +154,8 @@ class KeyframeDetector:
 
     def classify_picture(self, first_packet: bytes, headers: bytes, now_s: float) -> bool:
         """Return whether the PES packet is a keyframe. `headers` is from `read_headers`."""
-        if (syntax := self._syntax) is None:
-            return True
+        syntax = self._syntax or _UNKNOWN_SYNTAX
+        self._parameter_sets.update_units(headers)
         has_indicator = self._is_announced or has_random_access_indicator(first_packet)
         has_parameters, is_readable = bool(syntax.parameters.search(headers)), bool(syntax.picture.search(headers))
         self._is_indicator_constant &= has_indicator
@@ -107,7 +167,29 @@ class KeyframeDetector:
         else:
             is_keyframe = has_parameters or (has_indicator and not self._is_indicator_constant)
         self._had_indicator, self._is_in_keyframe, self._is_announced = has_indicator, is_keyframe, False
+        self._has_had_parameters |= has_parameters
+        if not self._has_had_parameters and (syntax.refresh.search(headers) or syntax.recovery.search(headers)):
+            self._undecodable_time_s = min(self._undecodable_time_s, now_s)
+            return False
         if is_keyframe:
             self._keyframe_time_s = now_s
             return True
-        return now_s > self._keyframe_time_s + MAX_KEYFRAME_INTERVAL_S and (has_parameters or not is_readable)
+        if now_s <= self._keyframe_time_s + MAX_KEYFRAME_INTERVAL_S:
+            return False
+        return has_parameters or not is_readable or bool(syntax.recovery.search(headers))
+
+    def check_parameters(self, pid: int, now_s: float) -> None:
+        """Raise `InputError` if no player could ever decode the video."""
+        if not self._has_had_parameters and now_s > self._undecodable_time_s + MAX_KEYFRAME_INTERVAL_S:
+            raise InputError(
+                f"the video of PID {pid} has had keyframes for {MAX_KEYFRAME_INTERVAL_S:g} s, but no SPS or sequence "
+                "header; expected one with the first keyframe"
+            )
+
+    def complete_keyframe(self, packets: bytes, offset: int, headers: bytes) -> bytes:
+        """Return `packets` with the parameter sets that the keyframe at `offset` lacks; see `insert_parameter_sets`."""
+        if self._syntax is None or not self._syntax.picture.search(headers, _MIN_PES_HEADER_BYTES):
+            return packets
+        if not (data := self._parameter_sets.get_missing_data(headers)):
+            return packets
+        return packets[:offset] + insert_parameter_sets(packets[offset:], headers, self._syntax.delimiter, data)

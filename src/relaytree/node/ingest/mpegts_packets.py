@@ -5,6 +5,8 @@ import re
 from relaytree.model.errors import InputError
 
 PACKET_SIZE = 188
+PAYLOAD_SIZE = PACKET_SIZE - 4
+TICKS_PER_S = 90_000
 MAX_SKIPPED_BYTES = 65_536
 
 _SYNC_BYTE = b"\x47"
@@ -87,3 +89,38 @@ def get_payload(packet: bytes) -> bytes:
     if not packet[3] & 0x10:
         return b""
     return packet[5 + packet[4] :] if packet[3] & 0x20 else packet[4:]
+
+
+def list_payload_pids(packets: bytes) -> set[int]:
+    """Return the PIDs of the packets that have a payload."""
+    headers = set(zip(*(packets[offset::PACKET_SIZE] for offset in (1, 2, 3)), strict=True))
+    return {(high & 0x1F) << 8 | low for high, low, flags in headers if flags & 0x10}
+
+
+def read_clock_reference_s(packet: bytes) -> float | None:
+    """Return the PCR, if `packet` has one."""
+    if packet[3] & 0x20 and packet[4] and packet[5] & 0x10:
+        return (int.from_bytes(packet[6:11]) >> 7) / TICKS_PER_S
+    return None
+
+
+def read_decoding_time_s(packet: bytes) -> float | None:
+    """Return the DTS of the PES packet that starts in `packet`, or else its PTS, unless it is scrambled."""
+    payload = get_payload(packet)
+    if packet[3] & 0xC0 or len(payload) < 19 or not payload.startswith(b"\0\0\1") or not payload[7] & 0x80:
+        return None
+    bits = int.from_bytes(payload[14:19] if payload[7] & 0x40 else payload[9:14])
+    return (bits >> 3 & 0x1_C000_0000 | bits >> 2 & 0x3FFF_8000 | bits >> 1 & 0x7FFF) / TICKS_PER_S
+
+
+def add_to_counter(packet: bytes, count: int) -> bytes:
+    """Return `packet` with its continuity_counter raised by `count`."""
+    return packet[:3] + bytes([packet[3] & 0xF0 | (packet[3] + count) & 0x0F]) + packet[4:]
+
+
+def create_packet(pid: int, counter: int, payload: bytes, is_start: bool = False) -> bytes:
+    """An adaptation field pads a `payload` below `PAYLOAD_SIZE`."""
+    field_size = PAYLOAD_SIZE - len(payload)
+    field = bytes([max(field_size - 1, 0), 0]).ljust(field_size, b"\xff")[:field_size]
+    flags = 0x30 if field else 0x10
+    return bytes([0x47, is_start << 6 | pid >> 8, pid & 0xFF, flags | counter & 0x0F]) + field + payload

@@ -4,8 +4,9 @@ import math
 from dataclasses import dataclass
 
 from relaytree.node.ingest.mpegts_keyframes import KeyframeDetector
-from relaytree.node.ingest.mpegts_packets import read_pid
-from relaytree.node.ingest.mpegts_tables import Section, Table
+from relaytree.node.ingest.mpegts_packets import get_payload, read_pid
+from relaytree.node.ingest.mpegts_stream_types import StreamKind, identify_pes_packet, identify_stream
+from relaytree.node.ingest.mpegts_tables import Section, Table, TableVersions
 
 # A listed table or stream is absent if it has not begun by then. Tables repeat within 0.5 s (ETSI TR 101 290).
 START_TIMEOUT_S = 1.0
@@ -20,17 +21,25 @@ _PAT_TABLE_ID, _PMT_TABLE_ID = 0, 2
 @dataclass(eq=False)
 class Stream:
     pid: int
-    stream_type: int
+    codec: int
+    kind: StreamKind
     pmt_pid: int
     program_number: bytes
     detector: KeyframeDetector
     expiry_s: float  # When the stream counts as absent.
 
+    @property
+    def is_video(self) -> bool:
+        return self.kind is StreamKind.VIDEO
+
 
 class ProgramMap:
-    def __init__(self) -> None:
-        self.tables = {_PAT_PID: Table(_PAT_PID, _PAT_TABLE_ID)}
-        self.streams: dict[int, Stream] = {}  # By PID: video first, and otherwise in the order of the tables.
+    def __init__(self, versions: TableVersions) -> None:
+        self.tables = {_PAT_PID: Table(_PAT_PID, _PAT_TABLE_ID, versions)}
+        self.streams: dict[int, Stream] = {}  # By PID.
+        # Those that can be the reference stream: by kind, and then in the order of the tables.
+        self.media_streams: list[Stream] = []
+        self._versions = versions
         self._pmt_pids: dict[bytes, int] = {}  # By program_number.
         self._pmt_deadline_s: float | None = None  # None if every listed PMT has arrived.
         self._input_time_s = math.inf  # Of the latest PES packet.
@@ -46,18 +55,21 @@ class ProgramMap:
         self._load_streams(now_s)
         return True
 
-    def record_input(self, now_s: float) -> None:
+    def record_unit_start(self, stream: Stream, packet: bytes, now_s: float) -> None:
         """An outage of the whole source makes no stream absent. The first to return would become the reference."""
         if (outage_s := now_s - self._input_time_s) > _MIN_OUTAGE_S:
-            for stream in self.streams.values():
-                stream.expiry_s += outage_s
-        self._input_time_s = now_s
+            for listed_stream in self.streams.values():
+                listed_stream.expiry_s += outage_s
+        self._input_time_s, stream.expiry_s = now_s, now_s + SILENCE_TIMEOUT_S
+        if stream.kind is StreamKind.UNKNOWN and (kind := identify_pes_packet(get_payload(packet))) != stream.kind:
+            stream.kind = kind
+            self._sort_streams()
 
     def select_reference_stream(self, now_s: float) -> Stream | None:
         """Return the first stream that is present, unless a PMT that is still due may list video before it."""
-        stream = next((stream for stream in self.streams.values() if stream.expiry_s > now_s), None)
+        stream = next((stream for stream in self.media_streams if stream.expiry_s > now_s), None)
         is_pmt_due = self._pmt_deadline_s is not None and now_s < self._pmt_deadline_s
-        return stream if stream is not None and (stream.detector.is_video or not is_pmt_due) else None
+        return stream if stream is not None and (stream.is_video or not is_pmt_due) else None
 
     def get_sections(self, stream: Stream) -> list[tuple[Table, Section]]:
         """Return the PAT and the PMT through which a player finds `stream`."""
@@ -70,7 +82,9 @@ class ProgramMap:
         pat.sections = {section.extension: section}  # Another transport_stream_id replaces the previous one.
         self._pmt_pids = {body[index : index + 2]: read_pid(body, index + 2) for index in range(0, len(body) - 3, 4)}
         self._pmt_pids.pop(b"\0\0", None)  # The network information table.
-        tables = {pid: self.tables.get(pid) or Table(pid, _PMT_TABLE_ID) for pid in self._pmt_pids.values()}
+        tables = {
+            pid: self.tables.get(pid) or Table(pid, _PMT_TABLE_ID, self._versions) for pid in self._pmt_pids.values()
+        }
         self.tables = tables | {_PAT_PID: pat}
 
     def _load_streams(self, now_s: float) -> None:
@@ -83,12 +97,22 @@ class ProgramMap:
             body = section.body
             offset = 4 + (int.from_bytes(body[2:4]) & 0x0FFF)
             while offset + 5 <= len(body):
-                stream_type, pid = body[offset], read_pid(body, offset + 1)
-                detector, expiry_s = KeyframeDetector(stream_type), now_s + START_TIMEOUT_S
-                if (previous := self.streams.get(pid)) is not None and previous.stream_type == stream_type:
+                pid, end = (
+                    read_pid(body, offset + 1),
+                    offset + 5 + (int.from_bytes(body[offset + 3 : offset + 5]) & 0xFFF),
+                )
+                kind, codec = identify_stream(body[offset], body[offset + 5 : end])
+                detector, expiry_s = KeyframeDetector(codec), now_s + START_TIMEOUT_S
+                if (previous := self.streams.get(pid)) is not None and previous.codec == codec:
                     detector, expiry_s = previous.detector, previous.expiry_s
-                streams.setdefault(pid, Stream(pid, stream_type, pmt_pid, program_number, detector, expiry_s))
-                offset += 5 + (int.from_bytes(body[offset + 3 : offset + 5]) & 0x0FFF)
-        self.streams = dict(sorted(streams.items(), key=lambda item: not item[1].detector.is_video))
+                    kind = previous.kind if kind is StreamKind.UNKNOWN else kind
+                streams.setdefault(pid, Stream(pid, codec, kind, pmt_pid, program_number, detector, expiry_s))
+                offset = end
+        self.streams = streams
+        self._sort_streams()
         if is_complete:
             self._pmt_deadline_s = None
+
+    def _sort_streams(self) -> None:
+        streams = sorted(self.streams.values(), key=lambda stream: stream.kind)
+        self.media_streams = [stream for stream in streams if stream.kind is not StreamKind.DATA] or streams

@@ -3,9 +3,17 @@
 import zlib
 from typing import NamedTuple
 
-from relaytree.node.ingest.mpegts_packets import PACKET_SIZE, get_payload, is_unit_start
+from relaytree.node.ingest.mpegts_packets import (
+    PACKET_SIZE,
+    PAYLOAD_SIZE,
+    add_to_counter,
+    create_packet,
+    get_payload,
+    is_unit_start,
+    read_clock_reference_s,
+)
 
-_PAYLOAD_SIZE = PACKET_SIZE - 4
+VERSION_COUNT = 32
 _MIN_SECTION_SIZE = 16  # A PAT with one program, or a PMT without streams.
 _CRC_SIZE = 4
 _MAX_PACKET_COUNT = 8  # A section has at most 1,024 bytes.
@@ -28,21 +36,59 @@ class Section(NamedTuple):
         return self.data[8:-_CRC_SIZE]
 
 
+def _compute_crc(data: bytes) -> bytes:
+    """Annex A's CRC is zlib's with the bits of each byte reversed, and without the final inversion."""
+    crc = zlib.crc32(data.translate(_REVERSED_BYTES)) ^ 0xFFFFFFFF
+    return crc.to_bytes(_CRC_SIZE, "little").translate(_REVERSED_BYTES)
+
+
+class TableVersions:
+    """Gives different sections of one channel different version numbers, whichever publisher sends them.
+
+    Encoders all start at 0, and a receiver may ignore a section that has the current number (2.4.4.9).
+    `offset` is added to every number.
+    """
+
+    def __init__(self, offset: int = 0) -> None:
+        self.offset = offset
+        self._versions: dict[bytes, dict[bytes, int]] = {}  # By table, and by the source's section. Oldest first.
+
+    def renumber_section(self, section: bytes) -> bytes:
+        key = section[:1] + section[3:5]
+        self._versions[key] = versions = self._versions.pop(key, {})
+        source_version = section[5] >> 1 & VERSION_COUNT - 1
+        if (version := versions.pop(section, None)) is None:
+            version = (source_version + self.offset) % VERSION_COUNT
+            while version in versions.values():
+                version = (version + 1) % VERSION_COUNT
+        versions[section] = version
+        if len(versions) > VERSION_COUNT // 2:
+            del versions[next(iter(versions))]
+        if len(self._versions) > _MAX_SECTION_COUNT:
+            del self._versions[next(iter(self._versions))]
+        if version == source_version:
+            return section
+        data = section[:5] + bytes([section[5] & 0xC1 | version << 1]) + section[6:-_CRC_SIZE]
+        return data + _compute_crc(data)
+
+
 class Table:
     """Reassembles the sections of one PID, and keeps the latest valid one of each program that shares it."""
 
-    def __init__(self, pid: int, table_id: int) -> None:
+    def __init__(self, pid: int, table_id: int, versions: TableVersions) -> None:
         self.pid = pid
         self.sections: dict[bytes, Section] = {}  # By extension.
-        self._table_id = table_id
+        self._table_id, self._versions = table_id, versions
+        self._is_rewritten = False  # Once a section has got another version number, all get new packets.
+        self._completed_data: list[bytes] = []  # The sections that end in the latest packet.
         self._partial_data = b""  # From the start of an incomplete section.
         self._partial_packets: list[bytes] = []
         self._counter = 0
-        self._counter_offset = 0  # Added to continuity counters: the number of inserted packets.
+        self._counter_offset = 0  # Added to continuity counters: inserted minus removed packets.
 
     def add_packet(self, packet: bytes) -> Section | None:
         """Return the last new or changed section that `packet` completes."""
-        self._counter, payload = packet[3] & 0x0F, get_payload(packet)
+        self._counter, self._completed_data, payload = packet[3] & 0x0F, [], get_payload(packet)
         is_start = bool(is_unit_start(packet) and payload)
         # pointer_field counts the bytes that still belong to the previous section.
         tail = payload[1 : 1 + payload[0]] if is_start else payload
@@ -52,18 +98,32 @@ class Table:
             section = self._add_data(packet, payload[1 + payload[0] :]) or section
         return section
 
-    def renumber_packet(self, packet: bytes) -> bytes:
-        return packet[:3] + bytes([packet[3] & 0xF0 | (self._counter + self._counter_offset) & 0x0F]) + packet[4:]
+    def convert_packet(self, packet: bytes) -> bytes:
+        """Return the output for the packet that `add_packet` has just received."""
+        if not self._is_rewritten or not packet[3] & 0x10:
+            return add_to_counter(packet, self._counter_offset)
+        self._counter_offset -= 1
+        output = b""
+        if read_clock_reference_s(packet) is not None:  # Keep the adaptation field, without the payload.
+            header = bytes([0x47, packet[1] & 0x1F, packet[2], packet[3] & 0xEF, PAYLOAD_SIZE - 1])
+            output = add_to_counter(header + packet[5 : 5 + packet[4]], self._counter_offset)
+            output = output.ljust(PACKET_SIZE, _STUFFING_BYTE)
+        sections = (data for data in self._completed_data if len(data) >= _MIN_SECTION_SIZE)
+        return output + b"".join(map(self.repeat_section, sections))
 
-    def repeat_section(self, section: Section) -> bytes:
-        """Return new packets with `section`. A copy of the source's could repeat an old clock reference."""
-        data, packets = b"\0" + section.data, []
-        for offset in range(0, len(data), _PAYLOAD_SIZE):
-            self._counter_offset += 1
-            header = bytes([0x47, (offset == 0) << 6 | self.pid >> 8, self.pid & 0xFF, 0x10])
-            payload = data[offset : offset + _PAYLOAD_SIZE].ljust(_PAYLOAD_SIZE, _STUFFING_BYTE)
-            packets.append(self.renumber_packet(header + payload))
+    def repeat_section(self, data: bytes) -> bytes:
+        """Return new packets with a section. A copy of the source's could repeat an old clock reference."""
+        packets = self._create_packets(data)
+        self._counter_offset += len(packets)
         return b"".join(packets)
+
+    def _create_packets(self, section: bytes) -> list[bytes]:
+        data, counter = b"\0" + section, self._counter + self._counter_offset + 1
+        payloads = (data[offset : offset + PAYLOAD_SIZE] for offset in range(0, len(data), PAYLOAD_SIZE))
+        return [
+            create_packet(self.pid, counter + index, payload.ljust(PAYLOAD_SIZE, _STUFFING_BYTE), is_start=not index)
+            for index, payload in enumerate(payloads)
+        ]
 
     def _add_data(self, packet: bytes, data: bytes) -> Section | None:
         """Return the last changed section that `data` completes. Sections may follow each other without a gap."""
@@ -73,9 +133,14 @@ class Table:
             section, data = Section(data[:size], self._partial_packets.copy()), data[size:]
             previous = self.sections.get(section.extension)
             if self._is_valid(section.data) and (previous or len(self.sections) < _MAX_SECTION_COUNT):
+                output_data = self._versions.renumber_section(section.data)
+                self._is_rewritten |= output_data != section.data
+                if self._is_rewritten:
+                    section = Section(output_data, self._create_packets(output_data))
                 self.sections[section.extension] = section
                 if previous is None or previous.data != section.data:
                     changed_section = section
+            self._completed_data.append(section.data)
         is_open = not data.startswith(_STUFFING_BYTE) and len(self._partial_packets) < _MAX_PACKET_COUNT
         self._partial_data = data if is_open else b""
         return changed_section
@@ -86,6 +151,5 @@ class Table:
             and section[0] == self._table_id
             and section[5] & 1 == 1  # current_next_indicator
             and section[6] == 0  # section_number
-            # Annex A's CRC is zlib's with the bits of each byte reversed, and without the final inversion.
-            and zlib.crc32(section.translate(_REVERSED_BYTES)) == 0xFFFFFFFF
+            and _compute_crc(section[:-_CRC_SIZE]) == section[-_CRC_SIZE:]
         )

@@ -5,12 +5,13 @@ import math
 import socket
 import struct
 import time
-from collections.abc import Awaitable, Callable, Coroutine
+from collections import deque
+from collections.abc import Callable, Coroutine
 from functools import partial
 from typing import cast, get_args
 
 import msgspec
-from aiohttp import StreamReader, hdrs, web
+from aiohttp import hdrs, web
 
 from relaytree.model.errors import InputError
 from relaytree.model.node_plan import StaleIndexes
@@ -20,7 +21,9 @@ from relaytree.model.refusal import Refusal
 from relaytree.model.sizing import compute_envelope
 from relaytree.model.token_bucket import TokenBucket
 from relaytree.node.ingest.channel_input import ChannelInput, Publisher, Role
-from relaytree.node.ingest.mpegts import NULL_PACKET, Segment, TransportStreamSegmenter
+from relaytree.node.ingest.mpegts import Segment, TransportStreamSegmenter
+from relaytree.node.ingest.mpegts_tables import VERSION_COUNT, TableVersions
+from relaytree.node.ingest.partial_uploads import PartialUploads, ReadChunk, parse_range_start
 from relaytree.node.ingest.stream_meter import InitialDescriptors, StreamMeter
 from relaytree.node.interface import DataPlane
 from relaytree.node.requests import resolve_channel
@@ -34,6 +37,7 @@ MAX_RECORDS_PER_S = 2000
 MAX_RECORD_BURST_COUNT = 10_000
 # A publisher yields the event loop after this many frames of one read.
 _FRAME_BATCH_COUNT = 64
+_MAX_LEADING_SEGMENT_COUNT = 4  # Those before the first with media are published with it, and earlier ones never.
 _TIMER_RESOLUTION_S = 0.002
 _TCP_INFO_SEND_AGE = struct.Struct("=44xI")  # tcpi_last_data_sent, which starts when the connection is established.
 
@@ -67,13 +71,13 @@ class Publication(Publisher):
             limit = f"{MAX_RECORDS_PER_S} frames per second after a burst of {MAX_RECORD_BURST_COUNT}"
             raise HttpError(503, "capacity", f"the stream exceeds {limit}")
 
-    def publish_frame(self, payload: bytes, flags: int, is_picture_start: bool = True) -> None:
+    def publish_frame(self, payload: bytes, flags: int, is_picture_start: bool = True, has_media: bool = True) -> None:
         if self.error is not None:
             raise self.error
         if self.first_frame_callback is not None:
             self.first_frame_callback()
         now_s, time_us = time.monotonic(), time.time_ns() // 1000
-        if refusal := self._input.receive_frame(self, payload, flags, is_picture_start, now_s, time_us):
+        if refusal := self._input.receive_frame(self, payload, flags, is_picture_start, now_s, time_us, has_media):
             self._input.discard_waiting_frames(self)
             raise HttpError(503, refusal.reason, refusal.message)
 
@@ -86,15 +90,17 @@ class PublishingService:
         self._data_plane, self._check_token = data_plane, check_token
         self._inputs: dict[int, ChannelInput] = {}
         self._initial_descriptors = InitialDescriptors()
+        self._table_versions: dict[int, TableVersions] = {}
+        self._partial_uploads = PartialUploads()
         self._timers: dict[int, asyncio.TimerHandle] = {}
         data_plane.plan.stale_index_callbacks.append(self._discard_channels)
         data_plane.plan.directory_callbacks.append(self._update_idle_inputs)
 
     async def put_frames(self, request: web.Request) -> web.Response:
-        return await self._serve_publisher(request, _read_records)
+        return await self._serve_request(request, is_transport_stream=False)
 
     async def put_transport_stream(self, request: web.Request) -> web.Response:
-        return await self._serve_publisher(request, _read_transport_stream)
+        return await self._serve_request(request, is_transport_stream=True)
 
     def close_all(self, refusal: Refusal) -> None:
         for publication in (*self.publications.values(), *self._replacements.values()):
@@ -120,23 +126,32 @@ class PublishingService:
             if publication.role == role
         }
 
-    async def _serve_publisher(
-        self, request: web.Request, read_body: Callable[[StreamReader, Publication], Awaitable[None]]
-    ) -> web.Response:
+    async def _serve_request(self, request: web.Request, is_transport_stream: bool) -> web.Response:
         channel = resolve_channel(self._data_plane, request.match_info["channel"])
-        role, plan = _parse_role(request), self._data_plane.plan
+        role = _parse_role(request)
         if (error := self._check_origin(channel)) is not None:
             raise error
         if not request.body_exists and request.content_length is None:
             raise HttpError(411, "length_required", "expected Transfer-Encoding: chunked, or a Content-Length")
         if request.content.at_eof():
             return create_json_response({"frame_count": 0, "last_sequence": None})
+        serve_body = partial(self._serve_publisher, request, channel, role, is_transport_stream)
+        if (offset := parse_range_start(request)) is None:
+            return await serve_body(request.content.readany)
+        target = channel, request.raw_path, request.headers.get(hdrs.AUTHORIZATION)
+        await self._partial_uploads.append_body(target, offset, request.content.readany, serve_body)
+        return create_json_response({})
+
+    async def _serve_publisher(
+        self, request: web.Request, channel: int, role: Role, is_transport_stream: bool, read_chunk: ReadChunk
+    ) -> web.Response:
+        plan = self._data_plane.plan
         if channel not in self._inputs:
             self._inputs[channel] = ChannelInput(self._data_plane, channel)
         channel_input, definition = self._inputs[channel], plan.directory.channels[channel]
         descriptor = self._initial_descriptors.select_descriptor(channel, definition, plan.get_descriptor(channel))
         meter = StreamMeter(definition, descriptor)
-        publication = Publication(channel_input, role, meter, is_transport_stream=read_body is _read_transport_stream)
+        publication = Publication(channel_input, role, meter, is_transport_stream)
         publication.source.start_time_s = _read_earliest_request_time_s(request)
         self._abort_replacement(channel, role, _create_replaced_error(definition.name))
         self._replacements[channel, role], replaced = publication, self.publications.get((channel, role))
@@ -149,7 +164,10 @@ class PublishingService:
                 has_standby = definition.backup_origin is not None or len(channel_input.publishers) > 1
                 if not has_standby or replaced is None or not channel_input.is_sending(replaced, time.monotonic()):
                     self._start_publication(channel, role)
-                await read_body(request.content, publication)
+                if is_transport_stream:
+                    await _read_transport_stream(read_chunk, publication, self._get_table_versions(channel))
+                else:
+                    await _read_records(read_chunk, publication)
         except TimeoutError:
             if publication.error is None:
                 raise
@@ -169,6 +187,12 @@ class PublishingService:
         while source.waiting_count:
             await asyncio.sleep(CHECK_INTERVAL_S)
         return create_json_response({"frame_count": source.numbered_count, "last_sequence": source.last_sequence})
+
+    def _get_table_versions(self, channel: int) -> TableVersions:
+        """The two origins of a channel do not know each other's tables, so they use different numbers."""
+        plan, versions = self._data_plane.plan, self._table_versions.setdefault(channel, TableVersions())
+        versions.offset = VERSION_COUNT // 2 if plan.index == plan.directory.channels[channel].backup_origin else 0
+        return versions
 
     def _update_idle_inputs(self) -> None:
         """Without a publisher, no timer would notice that a channel's declaration has changed."""
@@ -192,6 +216,7 @@ class PublishingService:
 
     def _discard_channels(self, stale: StaleIndexes) -> None:
         for channel in stale.channels.keys() & self._inputs.keys():
+            self._table_versions.pop(channel, None)
             refusal = stale.channels[channel]
             status = 404 if refusal.reason == "unknown_channel" else 503
             for role in self._inputs.pop(channel).publishers:
@@ -244,9 +269,9 @@ def _parse_role(request: web.Request) -> Role:
     return cast(Role, role)
 
 
-async def _read_records(body: StreamReader, publication: Publication) -> None:
+async def _read_records(read_chunk: ReadChunk, publication: Publication) -> None:
     parser = RecordParser()
-    while chunk := await body.readany():
+    while chunk := await read_chunk():
         try:
             records = parser.parse_chunk(chunk)
         except RecordSizeError as error:
@@ -261,15 +286,21 @@ async def _read_records(body: StreamReader, publication: Publication) -> None:
         raise InputError(f"the body ends inside a record, after {publication.frame_count} complete frames")
 
 
-async def _read_transport_stream(body: StreamReader, publication: Publication) -> None:
-    segmenter, loop = TransportStreamSegmenter(), asyncio.get_running_loop()
+async def _read_transport_stream(read_chunk: ReadChunk, publication: Publication, versions: TableVersions) -> None:
+    segmenter, loop = TransportStreamSegmenter(time.monotonic, versions), asyncio.get_running_loop()
+    leading_payloads = deque[bytes](maxlen=_MAX_LEADING_SEGMENT_COUNT)
     timer: asyncio.TimerHandle | None = None
 
     def publish_segment(segment: Segment) -> None:
-        # A multiplexer pads until the next picture is due, so the padding is at the end of a segment.
-        if not publication.meter.is_padded and segment.payload.startswith(NULL_PACKET[:3], -len(NULL_PACKET)):
-            publication.meter.record_padding(time.monotonic())
-        publication.publish_frame(segment.payload, KEYFRAME_FLAG * segment.is_keyframe, segment.is_picture_start)
+        if not publication.frame_count:
+            if not segment.has_media:  # An encoder without input must not replace one that has it.
+                leading_payloads.append(segment.payload)
+                return
+            while leading_payloads:
+                publication.publish_frame(leading_payloads.popleft(), 0, is_picture_start=False)
+        publication.meter.announce_segment(segment, time.monotonic())
+        flags = KEYFRAME_FLAG * segment.is_keyframe
+        publication.publish_frame(segment.payload, flags, segment.is_picture_start, segment.has_media)
 
     def close_segment() -> None:
         nonlocal timer
@@ -281,7 +312,7 @@ async def _read_transport_stream(body: StreamReader, publication: Publication) -
             publication.abort(error)
 
     try:
-        while chunk := await body.readany():
+        while chunk := await read_chunk():
             if segments := segmenter.parse_chunk(chunk):
                 publication.count_records(len(segments))
                 if timer is not None:

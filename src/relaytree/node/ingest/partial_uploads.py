@@ -1,0 +1,78 @@
+"""Joins consecutive requests with `Content-Range: bytes FIRST-LAST/*` into one body.
+
+GStreamer's souphttpclientsink sends a stream that way.
+"""
+
+import asyncio
+import re
+from collections.abc import Awaitable, Callable, Coroutine, Hashable
+
+from aiohttp import hdrs, web
+
+from relaytree.node.ingest.channel_input import PUBLISHER_IDLE_TIMEOUT_S
+from relaytree.runtime.http import HANDLER_ERRORS, HttpError
+
+ReadChunk = Callable[[], Awaitable[bytes]]  # Returns no bytes at the end of the body.
+ServeBody = Callable[[ReadChunk], Coroutine[None, None, object]]
+
+_RANGE_PATTERN = re.compile(r"bytes ([0-9]{1,20})-[0-9]{1,20}/\*")
+
+
+def parse_range_start(request: web.Request) -> int | None:
+    """Return None unless the body is a part of a stream of unknown length."""
+    match = _RANGE_PATTERN.fullmatch(request.headers.get(hdrs.CONTENT_RANGE, ""))
+    return int(match[1]) if match else None
+
+
+class _Upload:
+    """Its body ends after `PUBLISHER_IDLE_TIMEOUT_S` without data."""
+
+    def __init__(self, serve_body: ServeBody) -> None:
+        self._chunks = asyncio.Queue[bytes](1)
+        self._error: Exception | None = None
+        self._task = asyncio.create_task(self._serve_until_error(serve_body))
+
+    async def write_chunk(self, chunk: bytes) -> None:
+        if self._error is None:
+            await self._chunks.put(chunk)
+            await asyncio.sleep(0)  # An error in `chunk` is then usually known.
+        if self._error is not None:
+            raise self._error
+
+    async def _read_chunk(self) -> bytes:
+        try:
+            async with asyncio.timeout(PUBLISHER_IDLE_TIMEOUT_S):
+                return await self._chunks.get()
+        except TimeoutError:
+            return b""
+
+    async def _serve_until_error(self, serve_body: ServeBody) -> None:
+        try:
+            await serve_body(self._read_chunk)
+            raise HttpError(408, "request_timeout", f"no data has arrived for {PUBLISHER_IDLE_TIMEOUT_S:g} s")
+        except HANDLER_ERRORS as error:
+            self._error = error
+        if self._chunks.full():  # A request may wait in `write_chunk`.
+            self._chunks.get_nowait()
+
+
+class PartialUploads:
+    def __init__(self) -> None:
+        # Between two requests, by target and next offset. A proxy may use a new connection for each request.
+        self._idle_uploads: dict[tuple[Hashable, int], tuple[_Upload, asyncio.TimerHandle]] = {}
+
+    async def append_body(self, target: Hashable, offset: int, read_chunk: ReadChunk, serve_body: ServeBody) -> None:
+        """Continue the upload to `target` that has reached `offset`, or else start one. Raise the upload's error."""
+        upload = self._remove_upload(target, offset) or _Upload(serve_body)
+        while chunk := await read_chunk():
+            await upload.write_chunk(chunk)
+            offset += len(chunk)
+        self._remove_upload(target, offset)
+        timer = asyncio.get_running_loop().call_later(PUBLISHER_IDLE_TIMEOUT_S, self._remove_upload, target, offset)
+        self._idle_uploads[target, offset] = upload, timer
+
+    def _remove_upload(self, target: Hashable, offset: int) -> _Upload | None:
+        upload, timer = self._idle_uploads.pop((target, offset), (None, None))
+        if timer is not None:
+            timer.cancel()
+        return upload
