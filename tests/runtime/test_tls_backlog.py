@@ -9,8 +9,9 @@ from unittest.mock import Mock
 import uvloop
 from aiohttp import web
 
+from relaytree.runtime.acceptor import Acceptor
+from relaytree.runtime.input_limits import InputBudgets
 from relaytree.runtime.request_bodies import report_body_errors
-from relaytree.runtime.tls_listener import TlsListener
 from tests.node import test_https_certificates
 
 certificate = test_https_certificates.certificate
@@ -22,7 +23,7 @@ def test_paused_reader_gets_every_byte_that_preceded_the_close(certificate):
         reader, listener = asyncio.StreamReader(limit=1000), socket.create_server(("127.0.0.1", 0))
         protocol, context = asyncio.StreamReaderProtocol(reader), ssl.SSLContext(ssl.PROTOCOL_TLS_CLIENT)
         context.check_hostname, context.verify_mode = False, ssl.CERT_NONE
-        with contextlib.closing(TlsListener(listener, certificate.get_context, lambda: protocol, lambda: 1)):
+        with contextlib.closing(Acceptor(listener, InputBudgets(), lambda: protocol, certificate.get_context)):
             _, writer = await asyncio.open_connection(*listener.getsockname(), ssl=context)
             for _ in range(CHUNK_COUNT):
                 writer.write(bytes(CHUNK_SIZE_BYTES))

@@ -7,7 +7,7 @@ import time
 from collections import Counter
 from collections.abc import Awaitable, Callable
 from dataclasses import dataclass
-from typing import TypeVar, get_args
+from typing import TypeVar, cast, get_args
 
 import msgspec
 import structlog
@@ -19,16 +19,17 @@ from relaytree.model.credentials import InvalidTokenError, TokenRole, UnknownCre
 from relaytree.model.errors import InputError, OperationError
 from relaytree.model.refusal import Refusal
 from relaytree.model.token_bucket import TokenBucket
+from relaytree.runtime.acceptor import Acceptor
 from relaytree.runtime.authorization import Authorizer, Permission
 from relaytree.runtime.config import CA_CERTIFICATE_FILE, ClusterConfig, ProcessOptions, get_process_directory
 from relaytree.runtime.https_certificate import ServerCertificate
+from relaytree.runtime.input_limits import LIMITS_KEY, InputBudgets, InputState, LimitedConnection
 from relaytree.runtime.limits import raise_descriptor_limit
 from relaytree.runtime.listeners import create_listener
 from relaytree.runtime.metrics import Metrics
 from relaytree.runtime.request_bodies import report_body_errors
 from relaytree.runtime.request_pacer import RequestPacer
 from relaytree.runtime.request_reserve import RequestReserve
-from relaytree.runtime.tls_listener import TlsListener
 
 Handler = Callable[[web.Request], Awaitable[web.StreamResponse]]
 
@@ -169,7 +170,8 @@ class HttpServer:
             lingering_time=_LINGERING_TIME_S,
             shutdown_timeout=_SHUTDOWN_TIMEOUT_S,
         )
-        self._listener: asyncio.Server | TlsListener | None = None
+        self._input_budgets = InputBudgets()
+        self._acceptor: Acceptor | None = None
         self._count_connections: Callable[[], int] = self._count_own_connections
         for method in (hdrs.METH_GET, hdrs.METH_OPTIONS):  # HAProxy's checks default to OPTIONS.
             self.add_route(method, "/healthz", None, self._get_health)
@@ -238,7 +240,7 @@ class HttpServer:
                 free_connection_count = max_connection_count - self._count_connections()
             if free_connection_count > 0:
                 free_connection_count -= 1
-                return self.create_protocol()
+                return self._create_request_handler()
             return self.create_rejecting_protocol(limit_refusal)
 
         def get_handshake_limit() -> int:
@@ -254,11 +256,9 @@ class HttpServer:
                 certificate, max_connection_count, limit_refusal, _RESERVED_DESCRIPTOR_COUNT // 4
             )
             self._count_connections = start_listening(listener, settings)
-        elif certificate is not None:
-            self._listener = TlsListener(listener, certificate.get_context, create_protocol, get_handshake_limit)
         else:
-            loop = asyncio.get_running_loop()
-            self._listener = await loop.create_server(create_protocol, sock=listener, backlog=_LISTEN_BACKLOG)
+            get_context = None if certificate is None else certificate.get_context
+            self._acceptor = Acceptor(listener, self._input_budgets, create_protocol, get_context, get_handshake_limit)
         return port
 
     async def start_for_process(
@@ -277,12 +277,15 @@ class HttpServer:
         return await self.start(options.http_address, certificate if config.http_tls else None, start_listening)
 
     async def close(self) -> None:
-        if self._listener is not None:
-            self._listener.close()
+        if self._acceptor is not None:
+            self._acceptor.close()
         await self._runner.cleanup()
 
     def create_protocol(self) -> asyncio.Protocol:
-        """Return the protocol that serves the routes on one connection. Requires `start`."""
+        """Return the protocol that serves the routes on one connection of a `StartListening`. Requires `start`."""
+        return cast(asyncio.Protocol, LimitedConnection(self._input_budgets, self._create_request_handler()))
+
+    def _create_request_handler(self) -> asyncio.Protocol:
         assert self._runner.server is not None
         return report_body_errors(self._runner.server())
 
@@ -338,7 +341,12 @@ class HttpServer:
             try:
                 request[PERMISSION_KEY] = self.authorize_token(token, required_role, request.match_info.get("channel"))
             finally:
-                request[_VERIFICATION_DURATION_KEY] = time.thread_time() - start_time_s
+                request[_VERIFICATION_DURATION_KEY] = duration_s = time.thread_time() - start_time_s
+                if (connection := request.get_extra_info(LIMITS_KEY)) is not None:
+                    connection.record_work(duration_s)
+            if connection is not None:
+                is_trusted = required_role != "view"  # Every viewer has that token.
+                connection.set_state(InputState.AUTHENTICATED if is_trusted else InputState.UNAUTHENTICATED)
 
     def _count_request(self, client_class: str, channel_name: str | None = None) -> None:
         bucket, now_s = self._request_buckets[client_class], time.monotonic()
@@ -355,11 +363,14 @@ class HttpServer:
     async def _handle_request(self, request: web.Request, handler: Handler) -> web.StreamResponse:
         """A connection's next request waits for this answer, and even a 429 takes CPU time."""
         response = await self._convert_errors(request, handler)
-        has_unread_body = response.status >= 400 and response.keep_alive is False
+        if has_unread_body := not request.content.is_eof():
+            response.force_close()
         if PERMISSION_KEY not in request:
             await _pace_response(self._anonymous_pacer, request, response)
         elif request[PERMISSION_KEY].role == "view" and response.status >= 400:
             await _pace_response(self._view_error_pacer, request, response)
+        elif (connection := request.get_extra_info(LIMITS_KEY)) is not None:
+            connection.refund_request()
         if has_unread_body and request.transport is not None:  # A TLS shutdown would wait for a client that only sends.
             asyncio.get_running_loop().call_later(_LINGERING_TIME_S, request.transport.abort)
         return response
@@ -378,8 +389,6 @@ class HttpServer:
         if status == 503 and request.path == _STATUS_PATH:
             body = msgspec.json.encode({"reason": reason, "message": message} | self._initial_status)
         response = web.Response(status=status, headers=headers | allow_header, body=body)
-        if not request.content.is_eof():
-            response.force_close()
         if request.match_info.route in self._publisher_routes:
             self._log_rejected_publisher(request, status, Refusal(reason, message))
         return response

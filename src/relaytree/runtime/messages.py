@@ -17,14 +17,15 @@ from weakref import WeakSet
 import msgspec
 import structlog
 
-from relaytree.model.addresses import split_address
 from relaytree.model.errors import OperationError
-from relaytree.runtime.listeners import DUAL_STACK_HOST
+from relaytree.runtime.acceptor import HANDSHAKE_TIMEOUT_S as HANDSHAKE_TIMEOUT_S
+from relaytree.runtime.acceptor import Acceptor
+from relaytree.runtime.input_limits import InputBudgets
+from relaytree.runtime.listeners import create_listener
 from relaytree.runtime.streams import Streams, forward_streams, open_streams
 from relaytree.runtime.tls import Credentials, Identity, get_peer_identity
 
 LENGTH_PREFIX = struct.Struct("!I")
-HANDSHAKE_TIMEOUT_S = 10.0
 MAX_PROTOCOL_NAME_BYTES = 256
 LISTEN_BACKLOG = 4096
 SLICE_SIZE_BYTES = 1 << 20
@@ -160,27 +161,20 @@ class MessageServer:
         self._tasks: dict[asyncio.StreamWriter, asyncio.Task[None]] = {}
         self._connections: WeakSet[MessageConnection[Any]] = WeakSet()
 
-    @property
-    def port(self) -> int:
-        return int(self._listener.sockets[0].getsockname()[1])
-
     async def listen(self, address: str, credentials: Credentials) -> None:
-        host, port = split_address(address)
+        def create_protocol() -> asyncio.Protocol:
+            return asyncio.StreamReaderProtocol(asyncio.StreamReader(), self._start_handler)
+
         try:
-            self._listener = await asyncio.start_server(
-                self._start_handler,
-                None if host == DUAL_STACK_HOST else host,
-                port,
-                ssl=credentials.server_context,
-                ssl_handshake_timeout=HANDSHAKE_TIMEOUT_S,
-                backlog=LISTEN_BACKLOG,
-            )
+            listener = create_listener(address, LISTEN_BACKLOG)
         except OSError as error:
             raise OperationError(f"cannot listen on {address}: {error}") from error
+        self.port = int(listener.getsockname()[1])
+        self._acceptor = Acceptor(listener, InputBudgets(), create_protocol, lambda: credentials.server_context)
 
     def close(self) -> None:
         """Stop listening and close every connection."""
-        self._listener.close()
+        self._acceptor.close()
         for writer in self._tasks:
             writer.transport.abort()
 

@@ -1,6 +1,6 @@
-"""Request bodies with a framing error, and those of publishers that do not await their answer.
+"""Adapts aiohttp's protocol: the size of headers, the state of `input_limits`, and bodies that end irregularly.
 
-aiohttp queues such an error as the connection's next request, so the handler that reads the body would wait forever.
+aiohttp queues a body's framing error as the connection's next request, so the handler that reads it would wait forever.
 When a connection closes, it cancels the handler and discards the unread part of the body.
 """
 
@@ -9,8 +9,12 @@ import contextlib
 from typing import Any, cast
 
 from aiohttp import StreamReader, hdrs, web
-from aiohttp.http_exceptions import HttpProcessingError
+from aiohttp.http_exceptions import BadHttpMessage, HttpProcessingError
 
+from relaytree.runtime.input_limits import LIMITS_KEY, InputState, LimitedConnection
+
+MAX_HEADERS_BYTES = 32 << 10  # aiohttp limits only each line and their number, which allows 1 MiB.
+_REQUEST_DURATION_S = 0.0002  # An estimate for routing and answering.
 _PUBLISHER_PATH_PREFIX = "/v1/channels/"
 
 
@@ -20,6 +24,7 @@ class _ReportingParser:
         self._body: StreamReader | None = None  # Of the latest request.
         self.published_body: StreamReader | None = None  # The same, if that request is a publisher's.
         self._is_connection_lost = False
+        self._headers_size_bytes = 0  # Of the incomplete request.
 
     def pause_reading(self) -> None:
         if not self._is_connection_lost:
@@ -36,6 +41,7 @@ class _ReportingParser:
         return getattr(self._parser, name)
 
     def feed_data(self, data: bytes) -> Any:
+        is_in_headers = self._body is None or self._body.is_eof()
         try:
             result = messages, _, _ = self._parser.feed_data(data)
         except HttpProcessingError:
@@ -45,6 +51,9 @@ class _ReportingParser:
                 # The handler first reads the valid chunks of `data`.
                 asyncio.get_running_loop().call_soon(body.set_exception, error)
             raise
+        self._headers_size_bytes = self._headers_size_bytes + len(data) if is_in_headers and not messages else 0
+        if self._headers_size_bytes > MAX_HEADERS_BYTES:
+            raise BadHttpMessage(f"the request line and the headers exceed {MAX_HEADERS_BYTES} bytes")
         if messages:
             message, self._body = messages[-1]
             is_upload = message.method in (hdrs.METH_PUT, hdrs.METH_POST)
@@ -54,6 +63,31 @@ class _ReportingParser:
 
 class _DrainingRequestHandler(web.RequestHandler):
     __slots__ = ()
+
+    def data_received(self, data: bytes) -> None:
+        previous_count = self._request_count
+        super().data_received(data)
+        if self._request_count > previous_count and (connection := self._get_limited_connection()) is not None:
+            connection.record_work((self._request_count - previous_count) * _REQUEST_DURATION_S)
+            connection.set_state(InputState.SUSPENDED)
+
+    def resume_reading(self, resume_parser: bool = True) -> None:
+        """A body calls this for each chunk that is read, which would take longer than parsing the chunk."""
+        if self._reading_paused:
+            super().resume_reading(resume_parser)
+
+    async def finish_response(
+        self, request: web.BaseRequest, resp: web.StreamResponse, start_time: float | None
+    ) -> tuple[web.StreamResponse, bool]:
+        if has_unread_body := not request.content.is_eof():
+            resp.force_close()
+        result = await super().finish_response(request, resp, start_time)
+        if not self._messages and (connection := self._get_limited_connection()) is not None:
+            connection.finish_request(has_unread_body)
+        return result
+
+    def _get_limited_connection(self) -> LimitedConnection | None:
+        return None if self.transport is None else self.transport.get_extra_info(LIMITS_KEY)
 
     def handle_error(
         self, request: web.BaseRequest, status: int = 500, exc: BaseException | None = None, message: str | None = None

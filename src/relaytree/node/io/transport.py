@@ -31,7 +31,9 @@ from relaytree.node.io.poller import Poller
 from relaytree.node.links import handshake
 from relaytree.node.links.handshake import Handshake, Hello
 from relaytree.node.links.wire import LinkProtocolError
+from relaytree.runtime.acceptor import accept_within_budget
 from relaytree.runtime.config import ProcessOptions
+from relaytree.runtime.input_limits import CONNECTION_DURATION_S, CpuBudget
 from relaytree.runtime.limits import count_available_cpus
 from relaytree.runtime.listeners import create_listener
 from relaytree.runtime.logs import EventLog
@@ -45,7 +47,7 @@ CONNECT_TIMEOUT_S = 1.0  # In addition to the predicted round trips.
 ACCEPT_TIMEOUT_S = 5.0
 MAX_PENDING_HANDSHAKE_COUNT = 1024
 HANDSHAKE_POLL_INTERVAL_S = 0.005
-ACCEPT_RETRY_DELAY_S = 0.1
+_MAX_UNAUTHENTICATED_SHARE = 0.2  # Of the time, for connections that send no valid hello.
 
 _logger = structlog.get_logger()
 
@@ -67,7 +69,8 @@ class NetworkNode(ForwardingCore):
 
             self._offload = LinkOffload(count_available_cpus())
         self._tasks: set[asyncio.Task[None]] = set()
-        self._pending_handshake_count = 0
+        self._pending_handshakes: dict[socket.socket, asyncio.Task[None]] = {}  # Oldest first.
+        self._accept_budget = CpuBudget(_MAX_UNAUTHENTICATED_SHARE)
         self._has_responsive_leader: Callable[[], bool] = lambda: self.state.has_leader
         self._refusing_peers: set[int] = set()
         self._viewer_load: ViewerLoad | None = None
@@ -154,10 +157,11 @@ class NetworkNode(ForwardingCore):
     def record_event(self, event: str, **fields: object) -> None:
         self._event_log.record_event(event, **fields)
 
-    def _start_task(self, coroutine: Coroutine[Any, Any, None]) -> None:
+    def _start_task(self, coroutine: Coroutine[Any, Any, None]) -> asyncio.Task[None]:
         task = asyncio.create_task(coroutine)
         self._tasks.add(task)
         task.add_done_callback(self._finish_task)
+        return task
 
     def _finish_task(self, task: asyncio.Task[None]) -> None:
         self._tasks.remove(task)
@@ -222,17 +226,10 @@ class NetworkNode(ForwardingCore):
 
     async def _accept_connections(self, listener: socket.socket) -> None:
         while True:
-            try:
-                tcp_socket, _ = await asyncio.get_running_loop().sock_accept(listener)
-            except OSError as error:
-                _logger.warning("link_accept_failed", error=str(error))
-                await asyncio.sleep(ACCEPT_RETRY_DELAY_S)
-                continue
-            if self._pending_handshake_count >= MAX_PENDING_HANDSHAKE_COUNT:
-                tcp_socket.close()
-            else:
-                self._pending_handshake_count += 1
-                self._start_task(self._accept_link(tcp_socket))
+            tcp_socket = await accept_within_budget(listener, self._accept_budget)
+            if len(self._pending_handshakes) >= MAX_PENDING_HANDSHAKE_COUNT:  # Silent peers must not exclude others.
+                self._pending_handshakes.pop(next(iter(self._pending_handshakes))).cancel()
+            self._pending_handshakes[tcp_socket] = self._start_task(self._accept_link(tcp_socket))
 
     async def _accept_link(self, tcp_socket: socket.socket) -> None:
         with contextlib.ExitStack() as stack:
@@ -243,15 +240,17 @@ class NetworkNode(ForwardingCore):
                         stack.pop_all()
             except LinkProtocolError as error:
                 _logger.warning("link_handshake_failed", error=str(error))
+                self._accept_budget.record_work(CONNECTION_DURATION_S)
             except OSError:
                 pass  # The target retries.
             finally:
-                self._pending_handshake_count -= 1
+                self._pending_handshakes.pop(tcp_socket, None)
 
     async def _run_source_handshake(self, connection: PlainConnection) -> bool:
         """Return whether the connection now belongs to a link or to `serve_management_connection`."""
         exchange = Handshake(self._link_secret, self.plan.name)
         hello = exchange.verify_hello(await connection.read_exactly(handshake.HELLO_SIZE))
+        self._accept_budget.record_work(-CONNECTION_DURATION_S)
         if hello.is_management:
             if self.serve_management_connection is not None:
                 self._start_task(self.serve_management_connection(connection.socket, exchange))

@@ -33,6 +33,7 @@ from relaytree.runtime.http import (
     UnauthenticatedError,
     read_token,
 )
+from relaytree.runtime.input_limits import LIMITS_KEY
 
 STREAM_ROUTE = r"/v1/{collection:channels|watch}/{channel:[^/]+}/{resource:frames|stream\.ts}"
 _MAX_PLAIN_REQUEST_BYTES = 8000
@@ -132,7 +133,8 @@ class StreamProtocol(asyncio.Protocol):
 
     async def adopt_request(self, request: web.Request) -> web.StreamResponse:
         """Take over the connection of an authorized request to `STREAM_ROUTE`. aiohttp then cancels this handler."""
-        if not isinstance(transport := request.transport, WorkerTransport):
+        connection = request.get_extra_info(LIMITS_KEY)
+        if connection is None or not isinstance(transport := connection.transport, WorkerTransport):
             raise ConnectionResetError("the viewer disconnected before its request was handled")
         collection, channel_name, resource = (request.match_info[key] for key in ("collection", "channel", "resource"))
         is_chunked, is_head = request.version >= HttpVersion11, request.method == hdrs.METH_HEAD

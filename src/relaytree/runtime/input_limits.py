@@ -1,0 +1,269 @@
+"""Bounds the CPU time and the memory that a listener's input takes. See journal/input-limits.md.
+
+A `LimitedConnection` lies between a transport and its protocol, below TLS, and measures the CPU time of each read.
+Input beyond a budget is not read, so it waits in the kernel and TCP slows its sender.
+
+| connection                                  | CPU budget                | memory budget                |
+| ------------------------------------------- | ------------------------- | ---------------------------- |
+| unauthenticated, until its first answer     | shared, also by accepting | shared; the oldest is closed |
+| unauthenticated, later or after much input  | shared                    | the same                     |
+| authenticated by a publish or admin token   | its own                   | the route's limits           |
+| authenticated by a certificate              | none                      | the message size             |
+"""
+
+import asyncio
+import time
+from collections import OrderedDict
+from collections.abc import Callable
+from enum import Enum, auto
+from typing import Any, cast
+
+import structlog
+
+from relaytree.model.token_bucket import TokenBucket
+
+MAX_UNAUTHENTICATED_BYTES = 128 << 20
+LIMITS_KEY = "limited_connection"  # For `get_extra_info`, which also passes through TLS.
+_MEMORY_BYTES_PER_INPUT_BYTE = 8  # A parser's objects for the shortest headers or chunks.
+_UNAUTHENTICATED_READ_BYTES, _AUTHENTICATED_READ_BYTES = 8 << 10, 64 << 10
+_NEW_CONNECTIONS_SHARE, _OTHER_CONNECTIONS_SHARE = 0.2, 0.3
+_MAX_NEW_CONNECTION_DURATION_S = 0.01  # Several times a handshake and a request.
+# An authenticated connection may take this CPU time per byte, which ordinary framing and TLS stay far below, and
+# this share of the time in addition.
+_AUTHENTICATED_BYTE_DURATION_S, _AUTHENTICATED_SHARE = 8e-9, 0.03
+CONNECTION_DURATION_S, _READ_DURATION_S = 200e-6, 40e-6  # Estimates of the event loop's own work.
+_MAX_READ_DURATION_S = 0.005  # A longer read has included a garbage collection, which its connection did not cause.
+_MAX_BURST_DURATION_S = 4 * _MAX_READ_DURATION_S
+_TIMER_RESOLUTION_S = 0.001
+
+_logger = structlog.get_logger()
+
+
+class CpuBudget:
+    """Calls its waiters in order, at a rate at which the recorded work takes `max_share` of the time."""
+
+    def __init__(self, max_share: float) -> None:
+        self._bucket = TokenBucket(time.monotonic(), _MAX_BURST_DURATION_S)
+        self._bucket.rate = max_share
+        self._waiters: OrderedDict[Callable[[], None], None] = OrderedDict()
+        self._timer: asyncio.TimerHandle | None = None
+
+    def is_available(self) -> bool:
+        return not self._waiters and (self._bucket.tokens >= 0 or self._bucket.refill_tokens(time.monotonic()) >= 0)
+
+    def record_work(self, duration_s: float) -> None:
+        """A negative `duration_s` is a refund."""
+        self._bucket.consume_tokens(time.monotonic(), duration_s)
+
+    def add_waiter(self, callback: Callable[[], None]) -> None:
+        self._waiters[callback] = None
+        if self._timer is None:
+            self._set_timer()
+
+    def remove_waiter(self, callback: Callable[[], None]) -> None:
+        self._waiters.pop(callback, None)
+
+    async def wait_until_available(self) -> None:
+        if not self.is_available():
+            event = asyncio.Event()
+            self.add_waiter(event.set)
+            await event.wait()
+
+    def _set_timer(self) -> None:
+        delay_s = self._bucket.compute_wait_s(0) + _TIMER_RESOLUTION_S
+        self._timer = asyncio.get_running_loop().call_later(delay_s, self._call_waiters)
+
+    def _call_waiters(self) -> None:
+        end_time_s = time.monotonic() + _MAX_BURST_DURATION_S  # Refunds must not prolong this call.
+        while self._waiters and (now_s := time.monotonic()) < end_time_s and self._bucket.refill_tokens(now_s) >= 0:
+            self._waiters.popitem(last=False)[0]()
+        self._timer = None
+        if self._waiters:
+            self._set_timer()
+
+
+class InputBudgets:
+    """What the unauthenticated connections of one listener share."""
+
+    def __init__(self) -> None:
+        self.new_connections = CpuBudget(_NEW_CONNECTIONS_SHARE)
+        self.other_connections = CpuBudget(_OTHER_CONNECTIONS_SHARE)
+        self.read_buffer = memoryview(bytearray(_AUTHENTICATED_READ_BYTES))
+        self._sizes_bytes: OrderedDict[LimitedConnection, int] = OrderedDict()  # Oldest first.
+        self._total_size_bytes = 0
+
+    def add_memory(self, connection: "LimitedConnection", size_bytes: int) -> None:
+        self._sizes_bytes[connection] = self._sizes_bytes.get(connection, 0) + size_bytes
+        self._total_size_bytes += size_bytes
+        while self._total_size_bytes > MAX_UNAUTHENTICATED_BYTES:
+            next(iter(self._sizes_bytes)).abort()
+
+    def release_memory(self, connection: "LimitedConnection") -> None:
+        self._total_size_bytes -= self._sizes_bytes.pop(connection, 0)
+
+
+class InputState(Enum):
+    UNAUTHENTICATED = auto()
+    SUSPENDED = auto()  # A request awaits the check of its token, or its answer. Further input is not parsed.
+    AUTHENTICATED = auto()
+    DISCARDED = auto()  # The rest of an answered request. It is read only so that the client gets to read the answer.
+    CLOSED = auto()
+
+
+class LimitedConnection(asyncio.BufferedProtocol):
+    """Passes input to `protocol`, which holds `base_size_bytes` even without any."""
+
+    def __init__(self, budgets: InputBudgets, protocol: asyncio.BaseProtocol, base_size_bytes: int = 0) -> None:
+        self._budgets, self._base_size_bytes = budgets, base_size_bytes
+        self._protocol: Any = protocol
+        self._is_buffered = hasattr(protocol, "get_buffer")
+        self._state, self._cpu_budget = InputState.UNAUTHENTICATED, budgets.new_connections
+        self._request_duration_s = CONNECTION_DURATION_S  # The CPU time since the previous answer.
+        self._unparsed_data = b""  # While there is any, the transport is paused.
+        self._is_paused_by_protocol = self._is_paused = self._is_refunded = False
+
+    def connection_made(self, transport: asyncio.BaseTransport) -> None:
+        self.transport = cast(asyncio.Transport, transport)
+        self._protocol.connection_made(_SharedTransport(self))
+        self._add_memory(self._base_size_bytes)
+
+    def connection_lost(self, exception: Exception | None) -> None:
+        self._leave_budgets()
+        protocol, self._protocol = self._protocol, None  # Ends the reference cycle.
+        protocol.connection_lost(exception)
+
+    def get_buffer(self, _size_hint: int) -> memoryview:
+        buffer = self._budgets.read_buffer
+        return buffer if self._state is InputState.AUTHENTICATED else buffer[:_UNAUTHENTICATED_READ_BYTES]
+
+    def buffer_updated(self, size_bytes: int) -> None:
+        self.data_received(self._budgets.read_buffer[:size_bytes].tobytes())
+
+    def data_received(self, data: bytes) -> None:
+        self._unparsed_data += data
+        if self._state is not InputState.AUTHENTICATED:
+            self._add_memory(_MEMORY_BYTES_PER_INPUT_BYTE * len(data))
+        self._schedule_parsing()
+
+    def eof_received(self) -> Any:
+        return self._protocol.eof_received()
+
+    def pause_writing(self) -> None:
+        self._protocol.pause_writing()
+
+    def resume_writing(self) -> None:
+        self._protocol.resume_writing()
+
+    def set_state(self, state: InputState) -> None:
+        if self._state in (state, InputState.DISCARDED, InputState.CLOSED):
+            return
+        if state is InputState.AUTHENTICATED:
+            self.refund_request()
+            self._budgets.release_memory(self)
+            self._set_cpu_budget(CpuBudget(_AUTHENTICATED_SHARE))
+        self._state = state
+        self._schedule_parsing()
+
+    def refund_request(self) -> None:
+        """Valid clients do not slow each other, and their next request counts as a new connection."""
+        self._cpu_budget.record_work(-self._request_duration_s)
+        self._request_duration_s, self._is_refunded = 0.0, True
+
+    def finish_request(self, has_unread_body: bool) -> None:
+        """The next request must authenticate again."""
+        self._budgets.release_memory(self)
+        self._set_cpu_budget(self._budgets.new_connections if self._is_refunded else self._budgets.other_connections)
+        self._request_duration_s, self._is_refunded = 0.0, False
+        self._add_memory(self._base_size_bytes + _MEMORY_BYTES_PER_INPUT_BYTE * len(self._unparsed_data))
+        self.set_state(InputState.DISCARDED if has_unread_body else InputState.UNAUTHENTICATED)
+
+    def remove_limits(self) -> None:
+        """Connect the transport directly to the protocol, for a member of the cluster."""
+        self.set_state(InputState.AUTHENTICATED)
+        if not self.transport.is_closing():
+            self.transport.set_protocol(self._protocol)
+            self._protocol = None
+
+    def record_work(self, duration_s: float) -> None:
+        """Charge CPU time that unauthenticated input has caused."""
+        self._cpu_budget.record_work(duration_s)
+        self._request_duration_s += duration_s
+        is_new = self._cpu_budget is self._budgets.new_connections
+        if is_new and self._request_duration_s > _MAX_NEW_CONNECTION_DURATION_S and not self._unparsed_data:
+            self._cpu_budget = self._budgets.other_connections
+
+    def set_paused_by_protocol(self, is_paused: bool) -> None:
+        self._is_paused_by_protocol = is_paused
+        self._update_reading()
+
+    def abort(self) -> None:
+        self._leave_budgets()
+        self.transport.abort()
+
+    def _add_memory(self, size_bytes: int) -> None:
+        if size_bytes and self._state not in (InputState.DISCARDED, InputState.CLOSED):
+            self._budgets.add_memory(self, size_bytes)
+
+    def _leave_budgets(self) -> None:
+        self._state, self._unparsed_data = InputState.CLOSED, b""
+        self._budgets.release_memory(self)
+        self._cpu_budget.remove_waiter(self._parse_data)
+
+    def _set_cpu_budget(self, budget: CpuBudget) -> None:
+        self._cpu_budget.remove_waiter(self._parse_data)
+        self._cpu_budget = budget
+        if self._unparsed_data:
+            asyncio.get_running_loop().call_soon(self._schedule_parsing)
+
+    def _schedule_parsing(self) -> None:
+        if self._unparsed_data and self._state not in (InputState.SUSPENDED, InputState.CLOSED):
+            if self._cpu_budget.is_available():
+                self._parse_data()
+                return
+            self._cpu_budget.add_waiter(self._parse_data)
+        self._update_reading()
+
+    def _parse_data(self) -> None:
+        data, self._unparsed_data, start_time_s = self._unparsed_data, b"", time.thread_time()
+        try:
+            if self._state is InputState.DISCARDED:
+                pass
+            elif self._is_buffered:
+                self._protocol.get_buffer(len(data))[: len(data)] = data
+                self._protocol.buffer_updated(len(data))
+            else:
+                self._protocol.data_received(data)
+        except Exception as error:  # As with a transport of the event loop, only this connection fails.
+            _logger.warning("protocol_failed", error=type(error).__name__)  # Its text may quote a token.
+            self.abort()
+        duration_s = min(time.thread_time() - start_time_s, _MAX_READ_DURATION_S) + _READ_DURATION_S
+        if self._state is not InputState.AUTHENTICATED:
+            self.record_work(duration_s)
+        elif (excess_duration_s := duration_s - _AUTHENTICATED_BYTE_DURATION_S * len(data)) > 0:
+            self._cpu_budget.record_work(excess_duration_s)
+        self._update_reading()
+
+    def _update_reading(self) -> None:
+        is_paused = self._is_paused_by_protocol or bool(self._unparsed_data)
+        if is_paused != self._is_paused and self._state is not InputState.CLOSED and not self.transport.is_closing():
+            self._is_paused = is_paused
+            (self.transport.pause_reading if is_paused else self.transport.resume_reading)()
+
+
+class _SharedTransport:
+    """The transport as the protocol sees it. It reads only while neither the protocol nor the limits pause it."""
+
+    def __init__(self, connection: LimitedConnection) -> None:
+        self._connection, self.write = connection, connection.transport.write
+
+    def __getattr__(self, name: str) -> Any:
+        return getattr(self._connection.transport, name)
+
+    def get_extra_info(self, name: str, default: Any = None) -> Any:
+        return self._connection if name == LIMITS_KEY else self._connection.transport.get_extra_info(name, default)
+
+    def pause_reading(self) -> None:
+        self._connection.set_paused_by_protocol(True)
+
+    def resume_reading(self) -> None:
+        self._connection.set_paused_by_protocol(False)
