@@ -41,7 +41,7 @@ MAX_MESSAGE_BYTES = 1 << 30
 MAX_QUEUED_MESSAGE_COUNT = 64
 
 PROTOCOL: MessageProtocol[Message, None] = MessageProtocol(
-    "epoch-log/2",
+    "epoch-log/3",
     frozenset({"planner"}),
     msgspec.msgpack.Decoder(Message),
     msgspec.msgpack.Decoder(None),
