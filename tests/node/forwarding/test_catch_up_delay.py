@@ -36,7 +36,6 @@ def test_backlog_on_an_empty_network_meets_the_bound(stall_s):
     assert chain.get_max_delay_s(0) < DELAY_BOUND_S
 
 
-@pytest.mark.xfail(reason="B4", strict=True)
 def test_outsized_keyframe_on_an_empty_network_meets_the_bound():
     chain, pictures = create_empty_chain(), create_pictures(CHANNEL, 4)
     pictures[60] = pictures[60]._replace(size_bytes=1_200_000)

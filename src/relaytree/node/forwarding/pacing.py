@@ -22,7 +22,7 @@ from relaytree.node.timing import PARENT_TIMEOUT_S, RECOVERY_BOUND_S
 MAX_PUBLISHER_JITTER_S = 0.2
 # After a stall of the origin: how long the frames in the publisher's socket may take to be read.
 CREDIT_DURATION_S = 0.5
-# Frames above this multiple of the envelope, or the origin's egress, are refused. A catch-up asks for no more.
+# Frames above this multiple of the envelope, or the origin's egress, are refused.
 PEAK_RATE_FACTOR = 8
 # Pictures that arrive this much faster than declared are a publisher's backlog, and no change of scene.
 _BACKLOG_SPEED = 3.0
@@ -54,8 +54,7 @@ def compute_burst_bytes(descriptor: Descriptor) -> float:
 def update_request_kbps(requested_kbps: int, backlog_bytes: int, descriptor: Descriptor, spare_kbps: float) -> int:
     """Return the next request for a backlog. `spare_kbps` is infinite until the planner has had time to answer."""
     min_kbps = _MIN_REQUEST_SHARE * descriptor.mean_kbps
-    peak_kbps = PEAK_RATE_FACTOR * compute_envelope(descriptor).rate_kbps * RATE_MARGIN
-    max_kbps = max(min(_MAX_REQUEST_FACTOR * spare_kbps, peak_kbps), min_kbps)
+    max_kbps = max(_MAX_REQUEST_FACTOR * spare_kbps, min_kbps)
     rate_kbps = min(max(backlog_bytes * KBIT_PER_BYTE / TARGET_DURATIONS_S[Purpose.LIVE], min_kbps), max_kbps)
     is_adequate = rate_kbps / _REQUEST_STEP < requested_kbps < _REQUEST_STEP * max_kbps
     return requested_kbps if is_adequate else math.ceil(rate_kbps)

@@ -56,7 +56,8 @@ def request_catch_up_rate(node: NodeState, link: OutgoingLink, now_s: float) -> 
     speculative_kbps = sum(link.catch_up_rates_kbps[channel] for channel in link.speculative_channels)
     rate_kbps, limit_kbps = sum(link.catch_up_rates_kbps.values()) - speculative_kbps, link.rate_request[Purpose.LIVE]
     is_short = link.load[0] + rate_kbps > max(limit_kbps, _get_assured_limit_kbps(link))
-    is_short = is_short and _can_use_more_rate(node, link, now_s)
+    # The first burst of a backlog can fill the socket, which must not withdraw the rate that was granted for it.
+    is_short = is_short and (link.speculative_limit_kbps > 0 or _can_use_more_rate(node, link, now_s))
     if rate_kbps and (is_short or (limit_kbps and 2 * rate_kbps < link.peak_catch_up_kbps)):
         link.rate_request = math.ceil(link.load[0] + REQUEST_MARGIN * rate_kbps), *link.rate_request[1:]
         link.peak_catch_up_kbps = rate_kbps
