@@ -4,7 +4,8 @@ import pytest
 from msgspec.structs import replace
 
 from relaytree.model.directives import AudienceEvent, Directives
-from relaytree.model.node_plan import NO_NODE
+from relaytree.model.node_plan import NO_NODE, NodeUpdate
+from relaytree.model.refusal import Refusal
 from relaytree.planning.engine import PlanningEngine
 from tests.support.forwarding.convergence import find_disagreements, has_ended, is_served, start_cluster
 from tests.support.forwarding.overlay import DEFAULT_CHANNEL, Overlay
@@ -97,3 +98,18 @@ def test_stream_does_not_continue_on_a_backup_path_that_is_predicted_to_be_late(
     overlay.network.run_for(2)
     assert sink.frame_count > 0 and sink.refusal is not None
     assert (new_sink.frame_count, new_sink.refusal.reason) == (0, "delay")
+
+
+def test_capacity_refusal_that_crosses_the_admission_ends_no_stream():
+    overlay = Overlay(2, [DEFAULT_CHANNEL])
+    overlay.set_plan([{1: (0, NO_NODE)}], 20_000)
+    overlay.start_publishers()
+    overlay.network.run_for(1)
+    sink = overlay.add_viewer(1, 0)
+    overlay.network.run_for(1)
+    core, refusals = overlay.get_process(1).core, {0: Refusal("capacity", "the trunk is full")}
+    core.set_leader_contact(True)
+    core.apply_update(NodeUpdate(core.plan.epoch + 1, "hash", core.plan.epoch, refusals=refusals))
+    refusal_time_s = overlay.network.now_s
+    overlay.network.run_for(6)
+    assert (sink.refusal, sink.gaps) == (None, []) and count_frames_after([sink], refusal_time_s + 5) > 0
