@@ -70,39 +70,13 @@ async def test_isolated_edge_answers_an_unknown_token_with_503(cluster) -> None:
     assert [await fetch_status(method) for method in ("GET", "HEAD")] == [503, 503]
 
 
-async def test_edge_gives_no_final_answer_to_an_unknown_token_just_after_a_pause(cluster) -> None:
-    url = f"{cluster.urls[METRO_EDGES[0]]}/v1/channels/{cluster.topology.channels[0].name}/frames?token=unknown"
+async def test_paused_edge_does_not_reject_a_token_that_was_added_during_its_pause(cluster) -> None:
+    url = f"{cluster.urls[METRO_EDGES[0]]}/v1/channels/{cluster.topology.channels[0].name}/frames"
     cluster.signal_process(METRO_EDGES[0], signal.SIGSTOP)
+    await Operator("--state-directory", cluster.state.path).run_command("token", "rotate", "view")
     asyncio.get_running_loop().call_later(3, cluster.signal_process, METRO_EDGES[0], signal.SIGCONT)
-    async with aiohttp.request("GET", url) as response:
-        assert response.status == 503
+    async with aiohttp.request("GET", f"{url}?token={load_tokens(cluster.state.config_directory).view}") as response:
+        assert response.status == 503  # The channel has no publisher.
     await asyncio.sleep(4)
-    async with aiohttp.request("GET", url) as response:
+    async with aiohttp.request("GET", f"{url}?token=unknown") as response:
         assert response.status == 401
-
-
-async def fetch_statuses_of_unknown_token(cluster, request_count: int) -> set[int]:
-    url = f"{cluster.urls[METRO_EDGES[0]]}/v1/channels/{cluster.topology.channels[0].name}/frames?token=unknown"
-    statuses = set()
-    for _ in range(request_count):
-        async with aiohttp.request("GET", url) as response:
-            statuses.add(response.status)
-        await asyncio.sleep(0.1)
-    return statuses
-
-
-async def test_edge_gives_no_final_answer_to_an_unknown_token_just_after_a_heal(cluster) -> None:
-    """DC6."""
-    await cluster.set_network_faults(NetworkFaults(isolated_groups=(frozenset(METRO_EDGES[:1]),)))
-    await asyncio.sleep(3)
-    assert await fetch_statuses_of_unknown_token(cluster, 1) == {503}
-    await cluster.set_network_faults(NetworkFaults())
-    assert await fetch_statuses_of_unknown_token(cluster, 7) == {503}
-    await asyncio.sleep(4)
-    assert await fetch_statuses_of_unknown_token(cluster, 1) == {401}
-
-
-@pytest.mark.xfail(reason="DD3")
-async def test_edge_gives_no_final_answer_to_an_unknown_token_at_the_start_of_its_isolation(cluster) -> None:
-    await cluster.set_network_faults(NetworkFaults(isolated_groups=(frozenset(METRO_EDGES[:1]),)))
-    assert await fetch_statuses_of_unknown_token(cluster, 3) == {503}

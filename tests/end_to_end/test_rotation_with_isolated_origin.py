@@ -46,7 +46,6 @@ async def test_heal_ends_only_the_publisher_that_began_after_the_revocation(tmp_
         old_publisher.cancel()
 
 
-@pytest.mark.xfail(reason="DH2")
 async def test_heal_keeps_a_publisher_that_began_in_the_isolation_before_the_revocation(tmp_path) -> None:
     topology = create_topology({"a": 1}, [("cloud", "a", 5, 0.5)], channel_count=1)
     async with start_cluster(topology, tmp_path / "cluster") as cluster, Client(cluster.tokens["publish"]) as client:

@@ -63,3 +63,16 @@ def test_replaced_token_ends_with_its_overlap_and_a_later_rotation_cannot_extend
         rotate_credential(credentials, "view", Rotation(hash_token("admin"), 0), now_s)
     with pytest.raises(InputError, match="not a public key"):
         rotate_credential(credentials, "key", Rotation("text", 0), now_s)
+
+
+def test_revocation_keeps_its_time_and_also_binds_a_node_whose_clock_is_behind() -> None:
+    revocation_time_s, credentials = time.time() + 100, (Credential("publish", hash_token("first")),)
+    for token, time_s in (("second", revocation_time_s), ("third", revocation_time_s + 5)):
+        credentials = rotate_credential(credentials, "publish", Rotation(hash_token(token), 0), time_s)
+    authorizer = Authorizer({}, lambda: credentials)
+    assert [authorizer.was_token_revoked("first", revocation_time_s + offset_s) for offset_s in (-1, 1)] == [
+        False,
+        True,
+    ]
+    with pytest.raises(InvalidTokenError):
+        authorizer.verify_token("first")

@@ -5,6 +5,7 @@ from collections.abc import AsyncIterator
 from contextlib import asynccontextmanager
 from dataclasses import dataclass
 
+from relaytree.model.control_messages import Confirmation
 from relaytree.model.node_plan import Directory, NodePlan, NodeUpdate, encode_directory
 from relaytree.model.rate_requests import Purpose
 from relaytree.model.records import KEYFRAME_FLAG, RecordKind, encode_record
@@ -212,6 +213,9 @@ async def serve_fake_node(
     server = HttpServer(Authorizer(TOKEN_ROLES), lambda: get_unready_reason(data_plane))
     pool = WorkerPool(max_worker_count)
     api = NodeApi(data_plane, server, pool)
+    api.confirmations.send_request = lambda request: api.confirmations.handle_confirmation(
+        Confirmation(request.request_id, data_plane.plan.epoch)
+    )
     is_edge = data_plane.plan.directory.nodes[data_plane.plan.index].role == "edge"
     port = await server.start("127.0.0.1:0", certificate, pool.start_listening if is_edge else None)
     task = asyncio.create_task(send_keepalives())

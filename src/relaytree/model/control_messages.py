@@ -97,6 +97,22 @@ class ProbeResult(_Message):
     is_refused: bool = False  # With `FAILURE`: the peer's host refused or closed the connection.
 
 
+class ConfirmationRequest(_Message):
+    """Asks for an epoch that includes every epoch saved before this message. Without a leader it gets no answer."""
+
+    request_id: Counter
+
+
+class Confirmation(_Message):
+    request_id: Counter
+    epoch: Counter
+
+
+class ConfirmationBatch(_Message):
+    request_ids: dict[str, Counter]  # By the node's name.
+    epoch: Counter
+
+
 class FrontendState(_Message):
     """A frontend's changes since its previous message to a planner, and its heartbeat."""
 
@@ -104,6 +120,7 @@ class FrontendState(_Message):
     connections: dict[NodeIndex, bool] = {}  # True: the node connected. False: its connection closed.
     reports: list[SequencedReport] = []
     probe_results: list[ProbeResult] = []
+    confirmation_requests: dict[str, Counter] = {}  # As in `ConfirmationBatch`.
     delay_frame_counts: list[Counter] = []  # The sum of the nodes' delay reports.
     credentials: tuple[Credential, ...] = ()  # In a connection's first message: the latest that were saved.
     held_epochs: list[tuple[Counter, str]] = []  # The epoch and hash of the frontend, or a node, when it connected.
@@ -144,7 +161,7 @@ class EntryChunk(_Message):
     signed_credentials: SignedCredentials | None = None  # Set when they are new to this connection.
 
 
-NodeMessage = NodeHello | SequencedReport | Heartbeat | DelayReport | ProbeResult
-MessageToNode = NodeUpdate | Acknowledgement | ReportRequest | Probe
+NodeMessage = NodeHello | SequencedReport | Heartbeat | DelayReport | ProbeResult | ConfirmationRequest
+MessageToNode = NodeUpdate | Acknowledgement | ReportRequest | Probe | Confirmation
 FrontendMessage = FrontendState | StartRequest
-PlannerMessage = PlannerHeartbeat | EntryChunk | StartGrant | ProbeBatch
+PlannerMessage = PlannerHeartbeat | EntryChunk | StartGrant | ProbeBatch | ConfirmationBatch

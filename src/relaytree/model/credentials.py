@@ -26,8 +26,13 @@ class Credential(msgspec.Struct, frozen=True):
     expiry_time_s: float | None = None  # Unix time; set when the credential is replaced.
     # Set by a rotation. It exceeds the previous epoch, so it also increases across a loss of epochs.
     version: int | msgspec.UnsetType = msgspec.UNSET
+    # Set once a planner has seen the expiry. Such a credential only records that time, whatever a node's clock shows.
+    has_ended: bool | msgspec.UnsetType = msgspec.UNSET
 
-    def is_valid(self, time_s: float) -> bool:
+    def is_valid(self, now_s: float) -> bool:
+        return not self.has_ended and self.was_valid(now_s)
+
+    def was_valid(self, time_s: float) -> bool:
         return self.expiry_time_s is None or time_s < self.expiry_time_s
 
 

@@ -89,6 +89,7 @@ class NodeReport(msgspec.Struct, omit_defaults=True, tag=True, gc=False):
     is_draining: bool = False
     # Its identity, its HTTPS certificate or its copy of the authority has ended.
     has_expired_certificate: bool = False
+    is_unreachable_by_viewers: bool = False  # None of those that other edges redirected to its `http_url` has arrived.
     viewer_shortage: ViewerShortage | None = None
     child_subscription_count: int = 0
     # The share of the open subscriptions that came through /v1/watch.

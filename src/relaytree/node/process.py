@@ -59,9 +59,18 @@ async def _serve_until_signal(options: ProcessOptions, event_log: EventLog) -> N
     node.serve_management_connection = peers.serve_connection
     async with node.serve_links(), serve_api(node, config, options) as api, asyncio.TaskGroup() as tasks:
         control = run_control_connection(
-            node, config, options, api.take_delay_histogram, peers, node.set_leader_check, api.complete_report
+            node,
+            config,
+            options,
+            api.take_delay_histogram,
+            peers,
+            node.set_leader_check,
+            api.complete_report,
+            api.confirmations,
         )
         control_tasks = [tasks.create_task(control)]
+        if process_config.role == "edge":
+            control_tasks.append(tasks.create_task(api.redirect_notices.exchange_notices(peers)))
         if process_config.role == "origin":
             control_tasks.append(tasks.create_task(StandbyPublishers(node, peers).run()))
             control_tasks.append(tasks.create_task(HandoverCancellations(node, peers).run()))

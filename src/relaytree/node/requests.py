@@ -6,8 +6,8 @@ from relaytree.node.interface import DataPlane
 from relaytree.runtime.http import HttpError
 
 
-class RevokedTokenError(HttpError):
-    """An adopted epoch has revoked the token, so the answer is final even if the node is cut off."""
+class UnknownChannelError(HttpError):
+    """The adopted epoch has no such channel, but a later one may."""
 
 
 def is_out_of_service(plan: NodePlan) -> bool:
@@ -36,5 +36,7 @@ def resolve_channel(data_plane: DataPlane, name: str) -> int:
         raise HttpError(503, refusal.reason, refusal.message)
     channel = data_plane.plan.channel_indexes.get(name)
     if channel is None:
-        raise HttpError(404, "unknown_channel", f"epoch {data_plane.plan.epoch} has no channel {name[:200]!r}")
+        raise UnknownChannelError(
+            404, "unknown_channel", f"epoch {data_plane.plan.epoch} has no channel {name[:200]!r}"
+        )
     return channel

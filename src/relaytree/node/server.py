@@ -1,18 +1,20 @@
 """A node's routes and metrics."""
 
 import itertools
+import time
 from collections.abc import AsyncIterator, Iterator
 from contextlib import asynccontextmanager
 from functools import partial
 
 import msgspec
-from aiohttp import hdrs, web
+from aiohttp import web
 from prometheus_client.core import CounterMetricFamily, GaugeMetricFamily, HistogramMetricFamily, Metric
 
 from relaytree.model.delay_histogram import DELAY_BUCKET_BOUNDS_MS, DELAY_BUCKET_COUNT
 from relaytree.model.refusal import Refusal
 from relaytree.model.reports import NodeReport
-from relaytree.node.ingest.missed_revocations import check_missed_revocation
+from relaytree.node.control.confirmations import EpochConfirmations
+from relaytree.node.final_answers import check_missed_revocation, confirm_error
 from relaytree.node.ingest.publishing import PublishingService
 from relaytree.node.interface import DataPlane
 from relaytree.node.requests import get_drain_reason, get_unready_reason, resolve_channel
@@ -21,7 +23,7 @@ from relaytree.node.viewers.subscriptions import SubscriptionService
 from relaytree.node.workers.pool import WorkerPool
 from relaytree.runtime.authorization import Authorizer
 from relaytree.runtime.config import ClusterConfig, ProcessOptions, load_process_config
-from relaytree.runtime.http import HttpError, HttpServer, create_json_response, read_token
+from relaytree.runtime.http import HttpError, HttpServer, create_json_response
 from relaytree.runtime.limits import count_available_cpus
 from relaytree.runtime.metrics import METRIC_PREFIX
 
@@ -32,21 +34,20 @@ class NodeApi:
     def __init__(self, data_plane: DataPlane, server: HttpServer, pool: WorkerPool) -> None:
         self._data_plane, self._server, self._pool = data_plane, server, pool
         self._subscriptions = subscriptions = SubscriptionService(data_plane, pool)
-        check_token = partial(
-            check_missed_revocation, data_plane.plan, subscriptions.may_lack_epochs, server.is_token_revoked
-        )
+        self.redirect_notices = subscriptions.redirect_notices
+        self.confirmations = EpochConfirmations(data_plane.plan)
+        server.confirm_error = partial(confirm_error, data_plane.plan, self.confirmations)
+        check_token = partial(check_missed_revocation, self.confirmations, server.was_token_revoked)
         self._publishing = publishing = PublishingService(data_plane, check_token)
         self.predict_standby_keyframes = publishing.predict_standby_keyframes
-        pool.create_protocol = self._create_protocol = partial(
-            StreamProtocol, server, subscriptions.open_stream, subscriptions.raise_if_cut_off
-        )
+        pool.create_protocol = self._create_protocol = partial(StreamProtocol, server, subscriptions.open_stream)
         pool.requests.record_work = data_plane.record_deferrable_work
         self._reported_delay_counts = [0] * DELAY_BUCKET_COUNT
         frames_path, stream_path = "/v1/channels/{channel:[^/]+}/frames", "/v1/channels/{channel:[^/]+}/stream.ts"
-        server.add_route("PUT", frames_path, "publish", publishing.put_frames, self._raise_if_cut_off)
+        server.add_route("PUT", frames_path, "publish", publishing.put_frames)
         for method in ("PUT", "POST"):  # The latter is the default of ffmpeg.
-            server.add_route(method, stream_path, "publish", publishing.put_transport_stream, self._raise_if_cut_off)
-        server.add_route("GET", STREAM_ROUTE, "view", self._get_stream, self._raise_if_cut_off)
+            server.add_route(method, stream_path, "publish", publishing.put_transport_stream)
+        server.add_route("GET", STREAM_ROUTE, "view", self._get_stream)
         server.add_route("PATCH", "/v1/subscriptions/{id}", "view", subscriptions.patch_subscription)
         server.add_status_route(self._get_status, {"epoch": None, "channels": {}, "links": []})
         server.add_readiness_check(pool.get_certificate_refusal)
@@ -69,6 +70,7 @@ class NodeApi:
         """Set the fields that the data plane does not know."""
         report.has_expired_certificate = self._server.has_expired_certificate()
         self._subscriptions.capacity.record_connection_refusals(self._server.get_error_count("connection_limit"))
+        report.is_unreachable_by_viewers = self._subscriptions.arrivals.is_unreachable(time.monotonic())
         report.viewer_shortage = self._subscriptions.capacity.find_shortage()
 
     def close_streams(self) -> None:
@@ -89,10 +91,6 @@ class NodeApi:
             message = f"{self._data_plane.plan.name} is an origin; expected a request to an edge"
             raise HttpError(409, "wrong_node", message)
         return await self._create_protocol().adopt_request(request)
-
-    async def _raise_if_cut_off(self, request: web.Request, error: HttpError) -> None:
-        token = read_token(request.headers.get(hdrs.AUTHORIZATION, ""), request.rel_url)
-        await self._subscriptions.raise_if_cut_off(request.match_info["channel"], token, error)
 
     async def _get_status(self, request: web.Request) -> web.Response:
         publishers = {

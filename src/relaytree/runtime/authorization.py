@@ -31,30 +31,33 @@ class Authorizer:
         self._initial_credentials, self._get_credentials = list_initial_credentials(token_roles), get_credentials
 
     def verify_token(self, token: str) -> Permission:
-        return self._verify_token_at(token, time.time())
+        now_s = time.time()
+        return self._verify_token(token, lambda credential: credential.is_valid(now_s))
 
-    def is_token_revoked(self, token: str, time_s: float) -> bool:
-        """Return whether `token` matches no credential that is valid at the Unix time `time_s`, whatever its claims."""
+    def was_token_revoked(self, token: str, time_s: float) -> bool:
+        """Return whether `token` matches no credential that was valid at Unix time `time_s`, whatever its claims."""
         try:
-            self._verify_token_at(token, time_s)
+            self._verify_token(token, lambda credential: credential.was_valid(time_s))
         except InvalidTokenError as error:
             return isinstance(error, UnknownTokenError)
         return False
 
-    def _verify_token_at(self, token: str, now_s: float) -> Permission:
+    def _verify_token(self, token: str, is_valid: Callable[[Credential], bool]) -> Permission:
+        if not token:
+            raise InvalidTokenError("the token is missing")
         token_hash, public_keys = hash_token(token), []
         credentials = self._get_credentials()
-        if credentials is None and token:
+        if credentials is None:
             raise UnknownCredentialsError
         for credential in credentials or self._initial_credentials:
-            if not credential.is_valid(now_s):
+            if not is_valid(credential):
                 continue
             if credential.kind == "key":
                 public_keys.append(credential.value)
             elif credential.value == token_hash:
                 return Permission(credential.kind)
         if not public_keys or token.count(".") != 2:
-            raise UnknownTokenError("the token is missing or unknown")
+            raise UnknownTokenError("the token is unknown")
         from relaytree.runtime.signed_tokens import verify_signed_token  # It adds 8 MiB to a node.
 
         claims = verify_signed_token(token, public_keys)

@@ -60,6 +60,7 @@ _PREFLIGHT_HEADERS = {
 }
 
 _Body = TypeVar("_Body")
+_Result = TypeVar("_Result")
 _logger = structlog.get_logger()
 
 
@@ -137,7 +138,9 @@ class HttpServer:
     ) -> None:
         self.metrics = Metrics()
         self.has_expired_certificate: Callable[[], bool] = lambda: False  # `start_for_process` sets it.
-        self._authorizer, self.is_token_revoked = authorizer, authorizer.is_token_revoked
+        self._authorizer, self.was_token_revoked = authorizer, authorizer.was_token_revoked
+        # Returns False if the process has meanwhile learned what may change the answer. It may raise another error.
+        self.confirm_error: Callable[[HttpError], Awaitable[bool]] | None = None
         self._readiness_checks = [get_unready_reason]
         self._initial_status: dict[str, object] = {}
         self.limits = limits
@@ -180,28 +183,18 @@ class HttpServer:
         self.metrics.add_gauge("http_connections", "Open HTTP connections.", lambda: self._count_connections())
         self.metrics.add_labeled_counter("http_errors", "HTTP error responses.", "reason", lambda: self._error_counts)
 
-    def add_route(
-        self,
-        method: str,
-        path: str,
-        role: TokenRole | None,
-        handler: Handler,
-        check_error: Callable[[web.Request, HttpError], Awaitable[None]] | None = None,
-    ) -> None:
+    def add_route(self, method: str, path: str, role: TokenRole | None, handler: Handler) -> None:
         """Serve `path` to the holders of the token of `role`, or to everybody if `role` is None.
 
         Public and `view` handlers of GET also receive HEAD. `view` routes allow cross-origin requests.
-        `check_error` may raise another error instead of one from the authorization or from `handler`.
         """
 
+        async def handle_once(request: web.Request) -> web.StreamResponse:
+            self._authorize(request, role)
+            return await handler(request)
+
         async def authorize_and_handle(request: web.Request) -> web.StreamResponse:
-            try:
-                self._authorize(request, role)
-                return await handler(request)
-            except HttpError as error:
-                if check_error is not None:
-                    await check_error(request, error)
-                raise
+            return await self.run_until_final(lambda: handle_once(request))
 
         router = self._application.router
         routes = [router.add_route(method, path, authorize_and_handle)]
@@ -214,6 +207,15 @@ class HttpServer:
                 self._preflight_paths.add(path)
                 routes.append(router.add_route(hdrs.METH_OPTIONS, path, _answer_preflight))
             self._cors_resources.update(route.resource for route in routes)
+
+    async def run_until_final(self, handle_request: Callable[[], Awaitable[_Result]]) -> _Result:
+        """Return the result of `handle_request`, which is repeated once if `confirm_error` rejects its error."""
+        try:
+            return await handle_request()
+        except HttpError as error:
+            if self.confirm_error is None or await self.confirm_error(error):
+                raise
+        return await handle_request()
 
     def add_status_route(self, handler: Handler, initial_status: dict[str, object]) -> None:
         """Serve /v1/status. While no token can be verified, its 503 also has the fields of `initial_status`."""
@@ -377,16 +379,18 @@ class HttpServer:
 
     async def _convert_errors(self, request: web.Request, handler: Handler) -> web.StreamResponse:
         allow_header: dict[str, str] = {}
+        has_epoch = True
         try:
             return await handler(request)
         except (*HANDLER_ERRORS, web.RequestPayloadError, HttpProcessingError) as error:
             status, reason, message = _describe_error(error)
+            has_epoch = not isinstance(error.__cause__, UnknownCredentialsError)
         except web.HTTPError as error:
             status, reason = error.status, error.reason.lower().replace(" ", "_")
             message = f"{request.method} {request.path[:200]}: {error.text}"
             allow_header = {name: error.headers[name] for name in (hdrs.ALLOW,) if name in error.headers}
         _, headers, body = self.encode_error(HttpError(status, reason, message))
-        if status == 503 and request.path == _STATUS_PATH:
+        if not has_epoch and request.path == _STATUS_PATH:
             body = msgspec.json.encode({"reason": reason, "message": message} | self._initial_status)
         response = web.Response(status=status, headers=headers | allow_header, body=body)
         if request.match_info.route in self._publisher_routes:

@@ -2,7 +2,6 @@
 
 import asyncio
 import contextlib
-import socket
 import time
 from functools import partial
 
@@ -245,15 +244,3 @@ async def test_edge_at_its_connection_limit_answers_the_liveness_probe(monkeypat
     async with serve_live_edge() as edge:
         await edge.subscribe()
         assert await fetch_statuses(edge.node, "/healthz", 1) == [200]
-
-
-@pytest.mark.xfail(reason="DB1", strict=True, raises=AssertionError)
-async def test_edge_whose_http_url_refuses_connections_attracts_no_viewers() -> None:
-    with socket.socket() as closed_socket:
-        closed_socket.bind(("127.0.0.1", 0))
-        async with serve_live_edge() as edge:
-            plan, url = edge.node.data_plane.plan, f"http://127.0.0.1:{closed_socket.getsockname()[1]}"
-            nodes = tuple(msgspec.structs.replace(each, http_url=url) for each in plan.directory.nodes)
-            plan.directory = msgspec.structs.replace(plan.directory, nodes=nodes)
-            await asyncio.sleep(2)
-            assert edge.node.data_plane.viewer_load.get_free_share() == 0

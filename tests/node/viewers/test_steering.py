@@ -75,14 +75,6 @@ async def test_redirects_end_although_each_edge_takes_the_other_for_the_home(can
     assert len(set(edges)) == len(edges) == 1 + expected_count
 
 
-@pytest.mark.parametrize("is_other_origin_reachable", [False, True])
-async def test_edge_is_not_cut_off_while_any_origin_answers(is_other_origin_reachable) -> None:
-    router = create_router(HOME, dict.fromkeys(range(len(NODES) + (not is_other_origin_reachable))))
-    nodes = (*NODES, Node("other-origin", 0, "origin", 1))
-    router.plan.directory = msgspec.structs.replace(router.plan.directory, nodes=nodes)
-    assert await router.can_reach_source(0) == is_other_origin_reachable
-
-
 async def test_burst_is_not_redirected_beyond_the_probed_capacity_of_an_edge() -> None:
     router = create_router(HOME, {HOME: 0})
     nodes = tuple(msgspec.structs.replace(node, viewer_egress_mbps=41) for node in NODES)

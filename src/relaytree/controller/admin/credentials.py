@@ -11,6 +11,7 @@ from relaytree.model.errors import InputError
 from relaytree.runtime.signed_tokens import normalize_public_key
 
 MAX_CREDENTIAL_COUNT = 32
+MAX_ENDED_CREDENTIAL_COUNT = 8  # Each update of each node carries them.
 MAX_OVERLAP_S = 366 * 86_400
 
 
@@ -31,7 +32,7 @@ def rotate_credential(
         raise InputError("value is invalid; expected the token's SHA-256 hash as 64 lower-case hexadecimal digits")
     if any(each.value == value and each.kind != kind for each in credentials):
         raise InputError(f"the token already has another role than {kind}")
-    limited_credentials = (
+    limited_credentials = tuple(
         replace(each, expiry_time_s=end_time_s) if each.kind == kind and each.is_valid(end_time_s) else each
         for each in credentials
         if each.value != value
@@ -40,4 +41,9 @@ def rotate_credential(
     result = (credential, *(each for each in limited_credentials if each.is_valid(now_s)))
     if len(result) > MAX_CREDENTIAL_COUNT and rotation.overlap_s:
         raise InputError(f"{len(result)} credentials would be valid; the limit is {MAX_CREDENTIAL_COUNT}")
-    return (credential, *(each for each in credentials if each.value != value)) if rotation.is_staged else result
+    if rotation.is_staged:
+        return (credential, *(other for other in credentials if other.value != value))
+    # An origin that was cut off compares these times with the starts of its publishers.
+    ended = [other for other in limited_credentials if other.kind in ("publish", "key") and not other.is_valid(now_s)]
+    ended.sort(key=lambda other: -(other.expiry_time_s or 0))
+    return (*result, *(replace(other, has_ended=True) for other in ended[:MAX_ENDED_CREDENTIAL_COUNT]))

@@ -354,7 +354,8 @@ class AdminApi:
         epoch = await self._save_change(request, create_change)
         if self.credential_file is not None:
             await self.credential_file.wait_for_writes()
-        return create_json_response({"epoch": epoch, "credentials": self._get_credentials()})
+        saved_credentials = [credential for credential in self._get_credentials() if not credential.has_ended]
+        return create_json_response({"epoch": epoch, "credentials": saved_credentials})
 
     async def _get_bill(self, request: web.Request) -> web.Response:
         query = parse_bill_query(dict(request.query))

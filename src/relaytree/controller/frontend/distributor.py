@@ -74,7 +74,7 @@ class Distributor:
             self._request_start(session)
         else:
             session.connection.send(ReportRequest())
-            self._schedule_updates([session])
+            self.schedule_updates([session])
 
     def remove_session(self, node: int) -> None:
         session = self.sessions.pop(node)
@@ -92,14 +92,14 @@ class Distributor:
         affected_nodes = self.builder.apply_delta(delta, epoch_hash) - self.waiting_nodes
         # Waiting nodes come last, so that their parents have the epoch when they retry.
         nodes = [*affected_nodes & self.sessions.keys(), *self.waiting_nodes]
-        self._schedule_updates([*(self.sessions[node] for node in nodes), *self._start_epochs])
+        self.schedule_updates([*(self.sessions[node] for node in nodes), *self._start_epochs])
 
     def grant_start(self, request_id: int, epoch: int) -> None:
         granted_sessions = [session for session, first_id in self._start_request_ids.items() if first_id <= request_id]
         for session in granted_sessions:
             del self._start_request_ids[session]
             self._start_epochs[session] = epoch
-        self._schedule_updates(granted_sessions)
+        self.schedule_updates(granted_sessions)
 
     def update_start_request(self) -> bool:
         """Set `start_request` to cover every waiting node; return whether the planners need the new one."""
@@ -119,7 +119,7 @@ class Distributor:
 
     def handle_tick(self, now_s: float) -> None:
         congested_sessions, self._congested_sessions = self._congested_sessions, {}
-        self._schedule_updates(list(congested_sessions))
+        self.schedule_updates(list(congested_sessions))
         if self._full_pass_epoch < self.epoch and now_s >= self._next_full_pass_time_s and not self._other_sessions:
             self._full_pass_epoch, self._next_full_pass_time_s = self.epoch, now_s + FULL_PASS_INTERVAL_S
             self._other_sessions = dict.fromkeys(self.sessions.values())
@@ -145,7 +145,7 @@ class Distributor:
         self._start_request_ids[session] = self._next_request_id
         self._is_request_outdated = True
 
-    def _schedule_updates(self, sessions: list[NodeSession]) -> None:
+    def schedule_updates(self, sessions: list[NodeSession]) -> None:
         if sessions:
             self._urgent_sessions.update(dict.fromkeys(sessions))
             self._has_work.set()

@@ -16,6 +16,7 @@ from relaytree.controller.timing import (
 )
 from relaytree.model.control_messages import (
     PLANNER_HEARTBEAT_INTERVAL_S,
+    ConfirmationBatch,
     EntryChunk,
     FrontendState,
     PlannerHeartbeat,
@@ -42,7 +43,9 @@ class PlannerLinkListener(Protocol):
 
     def handle_delta(self, delta: PlanDelta, last_chunk: EntryChunk) -> None: ...
 
-    def handle_planner_message(self, link: "PlannerLink", message: StartGrant | ProbeBatch) -> None: ...
+    def handle_planner_message(
+        self, link: "PlannerLink", message: StartGrant | ProbeBatch | ConfirmationBatch
+    ) -> None: ...
 
 
 class PlannerLink:

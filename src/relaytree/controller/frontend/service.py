@@ -16,6 +16,9 @@ from relaytree.controller.timing import BATCH_DELAY_S, DISCONNECTION_TIMEOUT_S, 
 from relaytree.model.control_messages import (
     NODE_SILENCE_TIMEOUT_S,
     Acknowledgement,
+    Confirmation,
+    ConfirmationBatch,
+    ConfirmationRequest,
     DelayReport,
     EntryChunk,
     Heartbeat,
@@ -176,6 +179,10 @@ class Frontend:
             session.connection.send_encoded(self._encoded_acknowledgement)
         elif isinstance(message, ProbeResult):
             self._handle_probe_result(session, message)
+        elif isinstance(message, ConfirmationRequest):
+            for link in self.links:
+                link.pending.confirmation_requests[session.connection.peer.name] = message.request_id
+            self._schedule_flush()
         elif isinstance(message, DelayReport):
             for link in self.links:
                 link.pending.delay_frame_counts = add_histograms(link.pending.delay_frame_counts, message.frame_counts)
@@ -248,9 +255,12 @@ class Frontend:
                 if session.node is None:
                     self._admit_session(session)
 
-    def handle_planner_message(self, link: PlannerLink, message: StartGrant | ProbeBatch) -> None:
+    def handle_planner_message(self, link: PlannerLink, message: StartGrant | ProbeBatch | ConfirmationBatch) -> None:
         if isinstance(message, StartGrant):
             self.distributor.grant_start(message.request_id, message.epoch)
+            return
+        if isinstance(message, ConfirmationBatch):
+            self._forward_confirmations(message)
             return
         for probe in message.probes:
             session = self.distributor.sessions.get(probe.node)
@@ -259,6 +269,12 @@ class Frontend:
                 self._schedule_flush()
             else:
                 self._forward_probe(session, probe, link)
+
+    def _forward_confirmations(self, batch: ConfirmationBatch) -> None:
+        for name, request_id in batch.request_ids.items():
+            if (session := self._sessions.get(name)) is not None and session.node is not None:
+                session.connection.send(Confirmation(request_id, batch.epoch))
+                self.distributor.schedule_updates([session])
 
     def _handle_tick(self) -> None:
         now_s = self._now_s = self._clock.get_time_s()

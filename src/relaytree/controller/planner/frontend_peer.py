@@ -9,6 +9,7 @@ from relaytree.controller.planner.saved_epochs import SavedEntry, SavedEpochs
 from relaytree.controller.timing import PLANNER_SILENCE_TIMEOUT_S, START_GRANT_INTERVAL_S, START_PLANNING_TIMEOUT_S
 from relaytree.model.control_messages import (
     PLANNER_HEARTBEAT_INTERVAL_S,
+    ConfirmationBatch,
     EntryChunk,
     FrontendMessage,
     FrontendState,
@@ -37,6 +38,8 @@ class FrontendPeer:
         self.has_node_contact = False  # As in the latest `FrontendState`.
         self._saved, self._planning, self._clock = saved, planning, clock
         self._start_request: StartRequest | None = None
+        self._confirmation_requests: dict[str, int] = {}
+        self._has_confirmation_requests = asyncio.Event()
         self._requires_epochs = False
         self._sent_credentials: SignedCredentials | None = None
         self._last_message_time_s = clock.get_time_s()
@@ -48,6 +51,7 @@ class FrontendPeer:
             async with asyncio.TaskGroup() as tasks:
                 tasks.create_task(self._send_entries())
                 tasks.create_task(self._grant_starts())
+                tasks.create_task(self._confirm_epochs())
                 await self._receive_messages(handle_state)
         except* OSError as errors:
             raise errors.exceptions[0] from None
@@ -85,6 +89,9 @@ class FrontendPeer:
             if self.epoch is None or message.requires_epochs:
                 self._may_send_entries.set()
             self.epoch = max(self.epoch or 0, message.epoch)
+            if message.confirmation_requests:
+                self._confirmation_requests.update(message.confirmation_requests)
+                self._has_confirmation_requests.set()
             handle_state(message)
             await asyncio.sleep(0)  # A backlog of batches must not delay the epoch log's heartbeats.
 
@@ -111,6 +118,13 @@ class FrontendPeer:
             await self.connection.drain()
             if not is_last:
                 await asyncio.sleep(0)
+
+    async def _confirm_epochs(self) -> None:
+        while await self._has_confirmation_requests.wait():
+            self._has_confirmation_requests.clear()
+            request_ids, self._confirmation_requests = self._confirmation_requests, {}
+            if self._planning.is_leader and (epoch := await self._planning.confirm_epoch()):
+                self.connection.send(ConfirmationBatch(request_ids, epoch))
 
     async def _grant_starts(self) -> None:
         while True:

@@ -13,6 +13,8 @@ import msgspec
 
 from relaytree.model.control_messages import (
     REPORT_INTERVAL_S,
+    Confirmation,
+    ConfirmationRequest,
     DelayReport,
     Heartbeat,
     MessageToNode,
@@ -27,6 +29,7 @@ from relaytree.model.credentials import SignedCredentials, has_later_rotation
 from relaytree.model.neighbors import Neighbor
 from relaytree.model.node_plan import NodePlan, NodeUpdate, StaleIndexes, decompress_update
 from relaytree.model.reports import NodeReport
+from relaytree.node.control.confirmations import EpochConfirmations
 from relaytree.node.control.peers import PeerService, TunnelRequest
 from relaytree.node.control.sessions import RESPONSE_CHECK_INTERVAL_S, Connect, Route, Session, SessionPool
 from relaytree.node.control.tunnels import Tunnels
@@ -75,6 +78,7 @@ async def run_control_connection(
     peers: PeerService | None = None,
     set_leader_check: Callable[[Callable[[], bool]], None] = lambda _check: None,
     complete_report: Callable[[NodeReport], None] = lambda _report: None,
+    confirmations: EpochConfirmations | None = None,
 ) -> None:
     """Run until cancelled. Without `peers`, the node neither uses nor offers tunnels."""
     credentials = load_credentials(options.config_directory, options.name)
@@ -93,6 +97,8 @@ async def run_control_connection(
         tunnels.neighbors = process.neighbors
     client = ControlClient(data_plane, process.site, config.frontends, connect_frontend, take_delay_histogram, tunnels)
     client.complete_report = complete_report
+    if confirmations is not None:
+        client.confirmations, confirmations.send_request = confirmations, client.send_confirmation_request
     if peers is not None and tunnels is not None:
         peers.handlers[TunnelRequest] = partial(tunnels.serve_tunnel, find_current_route)
     set_leader_check(client.has_responsive_leader)
@@ -123,6 +129,7 @@ class ControlClient:
         self._pool = SessionPool(node.plan.name, site, frontends, connect_frontend, self, open_tunnel)
         self.has_responsive_leader = self._pool.has_responsive_leader
         self.complete_report: Callable[[NodeReport], None] = lambda _report: None
+        self.confirmations = EpochConfirmations(node.plan)
         self._loop = asyncio.get_running_loop()
         self._tasks = asyncio.TaskGroup()
         self._start_epoch = 0
@@ -154,6 +161,10 @@ class ControlClient:
                 await asyncio.wait([request], timeout=RESPONSE_CHECK_INTERVAL_S)
             return await request
 
+    def send_confirmation_request(self, request: ConfirmationRequest) -> None:
+        for session in self._pool.get_sessions():
+            session.connection.send(request)
+
     def get_node_count(self) -> int:
         return len(self._node.plan.directory.nodes)
 
@@ -172,6 +183,9 @@ class ControlClient:
     def handle_message(self, session: Session, message: MessageToNode) -> None:
         if isinstance(message, NodeUpdate):
             self._adopt_update(message)
+            self.confirmations.handle_epoch()
+        elif isinstance(message, Confirmation):
+            self.confirmations.handle_confirmation(message)
         elif isinstance(message, ReportRequest) and self._node.plan.epoch is not None:
             session.is_reporting = True
             self._send_report(is_snapshot=True)

@@ -46,7 +46,11 @@ class KeyframePollRequest(msgspec.Struct, tag=True):
     """Lists of channels follow, and each is answered with their `KeyframeSchedule`s."""
 
 
-Request = TunnelRequest | PingRequest | StandbyRequest | FenceRequest | KeyframePollRequest
+class RedirectNotice(msgspec.Struct, tag=True):
+    redirect_count: int  # The viewers that the sender has redirected to the receiver since its previous notice.
+
+
+Request = RedirectNotice | TunnelRequest | PingRequest | StandbyRequest | FenceRequest | KeyframePollRequest
 
 
 class PeerConnection:

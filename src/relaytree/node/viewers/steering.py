@@ -26,7 +26,6 @@ _REDIRECT_DURATION_MS = 100  # Allowed for the viewer's round trips, which no ed
 _PROBE_BATCH_SIZE = 8
 # After this long without an answer, all edges of the site are probed, so that the timeouts of silent ones overlap.
 _SLOW_PROBE_DURATION_S = PROBE_TIMEOUT_S / 5
-_MAX_PROBED_TARGET_COUNT = 8
 
 # Takes an edge and a timeout. Returns the free share of that edge's viewer capacity, or None if it has failed.
 # The share of an overloaded edge is negated.
@@ -87,23 +86,6 @@ class Router:
         # An overloaded edge is the last choice.
         edges = edges or [edge for edge in shares if self._may_have_capacity(channel, edge, -(shares[edge] or 0))]
         return random.choices(edges, [abs(shares[edge] or 0) for edge in edges])[0] if edges else None
-
-    async def can_reach_source(self, channel: int) -> bool:
-        """Return whether any origin, or a node from which the site receives `channel`, answers a probe.
-
-        An origin has no source, and probes some targets of its links instead.
-        """
-        nodes = self.plan.directory.nodes
-        origins = [index for index, node in enumerate(nodes) if node.role == "origin" and not node.is_removed]
-        if self.plan.index in origins:
-            sources = set(list(self.plan.outgoing_links)[:_MAX_PROBED_TARGET_COUNT])
-        else:
-            sources = {*origins, *self.plan.get_sources(channel)}
-        probes = [asyncio.shield(self._start_probe(node)) for node in sources - {NO_NODE, self.plan.index}]
-        for probe in asyncio.as_completed(probes):
-            if await probe is not None:
-                return True
-        return False
 
     async def confirm_capacity(self, channel: int, edge: int) -> bool:
         """Return whether the selected `edge` has capacity although the site's other edges redirect to it too.
@@ -195,6 +177,7 @@ class SteeredRequest:
         waited_ms = sum(parse_integer("waited_ms", text) for text in url.query.getall("waited_ms", []))
         waited_ms += len(self._visited_edges) * _REDIRECT_DURATION_MS
         self._arrival_time_s = arrival_time_s
+        self.record_redirect: Callable[[int], None] = lambda _edge: None
         self.has_used_all_redirects = len(self._visited_edges) == MAX_REDIRECT_COUNT
         self.has_skipped_target = False  # A preferred edge has capacity for the viewer, but is nearly full.
         # The promised time to an answer counts from the viewer's first request.
@@ -223,6 +206,7 @@ class SteeredRequest:
                 url, waited_ms = self._url, round((time.monotonic() - self._arrival_time_s) * 1000)
                 query = "&".join(filter(None, [url.raw_query_string, f"via={plan.index}", f"waited_ms={waited_ms}"]))
                 router.redirect_count += 1
+                self.record_redirect(edge)
                 return f"{http_url}{url.raw_path}?{query}"
             full_edges.append(edge)
         return None

@@ -85,20 +85,14 @@ class StreamProtocol(asyncio.Protocol):
         "_idle_timer",
         "_is_busy",
         "_open_stream",
-        "_raise_if_cut_off",
         "_server",
         "_task",
         "handle_disconnect",
         "transport",
     )
 
-    def __init__(
-        self,
-        server: HttpServer,
-        open_stream: OpenStream,
-        raise_if_cut_off: Callable[[str, str, HttpError], Awaitable[None]],
-    ) -> None:
-        self._server, self._open_stream, self._raise_if_cut_off = server, open_stream, raise_if_cut_off
+    def __init__(self, server: HttpServer, open_stream: OpenStream) -> None:
+        self._server, self._open_stream = server, open_stream
         self.handle_disconnect: Callable[[], None] | None = (
             None  # Until `open_stream` returns, it is cancelled instead.
         )
@@ -185,15 +179,22 @@ class StreamProtocol(asyncio.Protocol):
             self._task = None
 
     async def _authorize_and_open_stream(self, request: StreamRequest, permission: Permission | None) -> str | None:
-        token, start_time_s = read_token(request.authorization, request.url), time.thread_time()
-        try:
-            permission = permission or self._server.authorize_token(token, "view", request.channel_name)
+        token, duration_s = read_token(request.authorization, request.url), 0.0
+
+        async def open_once() -> str | None:
+            nonlocal permission, duration_s
+            start_time_s = time.thread_time()
+            try:
+                permission = permission or self._server.authorize_token(token, "view", request.channel_name)
+            except UnauthenticatedError:
+                duration_s += time.thread_time() - start_time_s
+                raise
             return await self._open_stream(request, permission, self)
-        except HttpError as error:
-            duration_s = time.thread_time() - start_time_s
-            await self._raise_if_cut_off(request.channel_name, token, error)
-            if isinstance(error, UnauthenticatedError):  # Its retries would fill the queue in which viewers wait.
-                request.is_persistent &= await self._server.pace_stream_error(duration_s)
+
+        try:
+            return await self._server.run_until_final(open_once)
+        except UnauthenticatedError:  # Its retries would fill the queue in which viewers wait.
+            request.is_persistent &= await self._server.pace_stream_error(duration_s)
             raise
 
     def _answer_request(

@@ -1,7 +1,6 @@
 """Viewers' requests: GET frames, GET stream.ts and PATCH subscriptions."""
 
 import asyncio
-import math
 import secrets
 import time
 from collections.abc import Callable
@@ -16,12 +15,12 @@ from relaytree.model.errors import InputError
 from relaytree.model.node_plan import BACKUP_TREE, PRIMARY_TREE, StaleIndexes
 from relaytree.model.refusal import Refusal
 from relaytree.node.interface import DataPlane
-from relaytree.node.requests import RevokedTokenError, get_drain_reason, is_out_of_service, resolve_channel
-from relaytree.node.timing import ADMISSION_TIMEOUT_S, MIN_RETRY_DELAY_S, RECOVERY_BOUND_S, RESPONSE_MARGIN_S
+from relaytree.node.requests import get_drain_reason, is_out_of_service, resolve_channel
+from relaytree.node.timing import ADMISSION_TIMEOUT_S, MIN_RETRY_DELAY_S, RESPONSE_MARGIN_S
 from relaytree.node.viewers.capacity import Allocation, ViewerCapacity
 from relaytree.node.viewers.feed import ChannelFeed
 from relaytree.node.viewers.invitations import Invitations
-from relaytree.node.viewers.pauses import PauseDetector
+from relaytree.node.viewers.reachability import ArrivalMonitor, RedirectNotices
 from relaytree.node.viewers.responses import RecordResponse, ResponseGroup, StreamCounters, TransportStreamResponse
 from relaytree.node.viewers.steering import BLOCKED_TIMEOUT_S, Router, SteeredRequest
 from relaytree.node.viewers.stream_protocol import StreamProtocol, StreamRequest
@@ -83,11 +82,11 @@ class SubscriptionService:
         self._data_plane, self._pool, self._steered_count = data_plane, pool, 0
         self._feeds: dict[int, ChannelFeed] = {}
         self.router = Router(
-            data_plane.plan, data_plane.probe_free_share, self.get_signed_share, data_plane.reserve_viewer_capacity
+            data_plane.plan, data_plane.probe_free_share, self._get_own_signed_share, data_plane.reserve_viewer_capacity
         )
         self._invitations = Invitations(self.router, self._feeds, self.subscriptions)
-        self._pauses = PauseDetector()
-        self._cut_off_time_s = -math.inf  # When `raise_if_cut_off` last reached no source.
+        self.arrivals = ArrivalMonitor()
+        self.redirect_notices = RedirectNotices(data_plane.plan, self.arrivals)
         data_plane.set_viewer_load(self)
         data_plane.plan.stale_index_callbacks.append(self._discard_channels)
         data_plane.plan.directory_callbacks.append(self._end_streams_if_removed)
@@ -98,6 +97,10 @@ class SubscriptionService:
         channel = resolve_channel(self._data_plane, request.channel_name)
         if request.collection == "watch":
             steering = SteeredRequest(self.router, request.url, channel, protocol.get_arrival_time_s())
+            if "waited_ms" in request.url.query:  # A client may add `via` itself, and use another address.
+                self.arrivals.record_arrival(time.monotonic())
+            if not request.is_head:
+                steering.record_redirect = self.redirect_notices.record_redirect
             if steering.has_used_all_redirects:
                 self.capacity.remove_reservation(channel)
             can_serve_here = protocol.transport.refusal is None and self.get_free_share() > 0
@@ -121,27 +124,6 @@ class SubscriptionService:
                 raise
             return location
 
-    def may_lack_epochs(self) -> bool:
-        return self._pauses.has_recent_pause() or not self._data_plane.has_leader_contact()
-
-    async def raise_if_cut_off(self, channel_name: str, token: str, error: HttpError) -> None:
-        """A node that reaches no planner and no source may lack a token or a channel that the other nodes know."""
-        if isinstance(error, RevokedTokenError):
-            return
-        if not token or error.reason not in ("unauthorized", "unknown_channel"):  # A client does not retry after these.
-            return
-        plan = self._data_plane.plan
-        if self._pauses.has_recent_pause():
-            message = f"{plan.name} was paused, and the token or the channel is unknown in its epoch {plan.epoch}"
-            raise HttpError(503, "unreachable", message)
-        if not self._data_plane.has_leader_contact() and plan.channel_indexes:
-            channel = plan.channel_indexes.get(channel_name, next(iter(plan.channel_indexes.values())))
-            if not await self.router.can_reach_source(channel):
-                self._cut_off_time_s = time.monotonic()
-        if time.monotonic() < self._cut_off_time_s + RECOVERY_BOUND_S:  # After a heal, the epoch takes that long.
-            message = f"{plan.name} is cut off, and the token or the channel is unknown in its epoch {plan.epoch}"
-            raise HttpError(503, "unreachable", message)
-
     async def patch_subscription(self, request: web.Request) -> web.Response:
         change = await read_json_body(request, _SubscriptionChange)
         _check_viewer_count(request[PERMISSION_KEY], change.viewers)
@@ -157,7 +139,6 @@ class SubscriptionService:
         return create_json_response({"id": subscription_id, "viewers": change.viewers})
 
     def close_all(self, refusal: Refusal) -> None:
-        self._pauses.close()
         for _, viewer in self.subscriptions.values():
             viewer.sink.close(refusal)
 
@@ -168,6 +149,9 @@ class SubscriptionService:
         return self.capacity.get_free_share() if is_open else 0.0
 
     def get_signed_share(self) -> float:
+        return 0.0 if self.arrivals.is_avoided(time.monotonic()) else self._get_own_signed_share()
+
+    def _get_own_signed_share(self) -> float:
         share = self.get_free_share()
         return share if self._data_plane.get_overload() is None else -share
 
