@@ -75,7 +75,9 @@ async def test_connection_above_the_limit_gets_503() -> None:
         reader, writer = await asyncio.open_connection("127.0.0.1", port)
         writer.write(b"GET /healthz HTTP/1.1\r\nHost: test\r\n\r\n")
         await reader.readuntil(b"}")
-        response = await session.get("/healthz")
+        assert await (await session.get("/healthz")).json() == {"status": "alive"}
+        assert "relaytree_http_connections 1.0" in await (await session.get("/metrics")).text()
+        response = await session.get("/readyz")
         assert (response.status, (await response.json())["reason"]) == (503, "connection_limit")
         writer.close()
 

@@ -1,5 +1,6 @@
 """`relaytree init`: create a cluster's identity and secrets."""
 
+import sys
 from pathlib import Path
 from typing import Annotated
 
@@ -8,7 +9,7 @@ import typer
 from relaytree.model.addresses import add_port_offset
 from relaytree.model.errors import InputError
 from relaytree.model.topology import Topology
-from relaytree.runtime.config import LOOPBACK_HOST, TOKENS_FILE, Endpoint, assign_node_addresses
+from relaytree.runtime.config import CA_CERTIFICATE_FILE, LOOPBACK_HOST, TOKENS_FILE, Endpoint, assign_node_addresses
 from relaytree.runtime.identity import check_unique_addresses, create_cluster_directory, create_endpoint
 from relaytree.testbed.builtin_scenarios import load_topology
 
@@ -49,6 +50,10 @@ def command(
     for endpoint in (*planners, *frontends):
         print(f"  {endpoint.name}: {endpoint.address}, {'HTTPS' if http_tls else 'HTTP'} {endpoint.http_address}")
     print(f"The tokens are in {config_directory / TOKENS_FILE}")
+    if http_tls:
+        print(f"HTTPS clients trust {config_directory / CA_CERTIFICATE_FILE}")
+        if node := next((node for node in topology.nodes if (node.http_url or "").startswith("http:")), None):
+            print(f"Warning: {node.name} serves HTTPS, but has http_url={node.http_url}", file=sys.stderr)
 
 
 def parse_endpoints(role: str, values: list[str], topology: Topology) -> list[Endpoint]:

@@ -22,6 +22,7 @@ from relaytree.model.token_bucket import TokenBucket
 from relaytree.runtime.acceptor import Acceptor
 from relaytree.runtime.authorization import Authorizer, Permission
 from relaytree.runtime.config import CA_CERTIFICATE_FILE, ClusterConfig, ProcessOptions, get_process_directory
+from relaytree.runtime.excess_connections import ExcessConnection
 from relaytree.runtime.https_certificate import ServerCertificate
 from relaytree.runtime.input_limits import LIMITS_KEY, InputBudgets, InputState, LimitedConnection
 from relaytree.runtime.limits import raise_descriptor_limit
@@ -41,12 +42,14 @@ MAX_INTEGER_PARAMETER = (1 << 64) - 1
 _RESERVED_DESCRIPTOR_COUNT = 512
 _LISTEN_BACKLOG = 4096
 _STATUS_PATH = "/v1/status"
+_HEALTH = {"status": "alive"}
+_METRICS_HEADERS = {"Content-Type": "text/plain; version=0.0.4; charset=utf-8"}
 # Above the connection limit, this many TLS clients at a time may complete their handshake and read the refusal.
 _REJECTED_HANDSHAKE_COUNT = 64
 _SHUTDOWN_TIMEOUT_S = 0.25
 # After an early error response the rest of the body is discarded for this long, so that the client can read the error.
 _LINGERING_TIME_S = 1.0
-# Requests without a valid token get this share of the time, which is above their rate limit at this estimated cost.
+# Requests without a valid token get this share of the time, at this estimated cost. One read can hold many.
 _MAX_ANONYMOUS_SHARE, _REQUEST_DURATION_S = 0.5, 0.0002
 _MAX_VIEW_ERROR_SHARE = 0.2  # For failed requests with a valid `view` token, which every viewer has.
 _PACING_TIMEOUT_S = 4.0  # After this wait a request is answered, and its connection is closed to free it.
@@ -292,8 +295,17 @@ class HttpServer:
         return report_body_errors(self._runner.server())
 
     def create_rejecting_protocol(self, refusal: Refusal) -> asyncio.Protocol:
-        self._error_counts[refusal.reason] += 1
-        return _RejectedConnection(refusal)
+        """The liveness probe and the metrics are exempt, so that monitoring still sees a full process."""
+
+        def get_answer(target: bytes) -> tuple[int, dict[str, str], bytes]:
+            if target == b"/healthz":
+                return 200, {"Content-Type": "application/json"}, msgspec.json.encode(_HEALTH)
+            if target == b"/metrics":
+                return 200, _METRICS_HEADERS, self._render_metrics()
+            status, headers, body = self.encode_error(HttpError(503, refusal.reason, refusal.message))
+            return status, headers | CORS_HEADERS, body
+
+        return ExcessConnection(get_answer)
 
     def get_error_count(self, reason: str) -> int:
         return self._error_counts[reason]
@@ -420,7 +432,7 @@ class HttpServer:
             response.headers.update(CORS_HEADERS)
 
     async def _get_health(self, request: web.Request) -> web.Response:
-        return create_json_response({"status": "alive"})
+        return create_json_response(_HEALTH)
 
     def _find_unready_reason(self) -> Refusal | None:
         return next(filter(None, (get_reason() for get_reason in self._readiness_checks)), None)
@@ -434,12 +446,14 @@ class HttpServer:
         return response
 
     async def _get_metrics(self, request: web.Request) -> web.Response:
-        headers = {hdrs.CONTENT_TYPE: "text/plain; version=0.0.4; charset=utf-8"}
+        return web.Response(body=self._render_metrics(), headers=_METRICS_HEADERS)
+
+    def _render_metrics(self) -> bytes:
         if self._metrics_pacer.has_budget():
             start_time_s = time.thread_time()
             self._metrics_text = self.metrics.render_text()
             self._metrics_pacer.record_work(time.thread_time() - start_time_s)
-        return web.Response(body=self._metrics_text, headers=headers)
+        return self._metrics_text
 
 
 def read_token(authorization_header: str, url: URL) -> str:
@@ -478,21 +492,6 @@ def _create_request_bucket(limits: HttpLimits) -> TokenBucket:
     bucket = TokenBucket(time.monotonic(), limits.request_burst_count)
     bucket.rate = limits.requests_per_s
     return bucket
-
-
-class _RejectedConnection(asyncio.Protocol):
-    """Answers 503 without parsing the request."""
-
-    def __init__(self, refusal: Refusal) -> None:
-        self._refusal = refusal
-
-    def connection_made(self, transport: asyncio.BaseTransport) -> None:
-        body = msgspec.json.encode(self._refusal)
-        head = b"HTTP/1.1 503 Service Unavailable\r\nContent-Type: application/json\r\nConnection: close\r\n"
-        head += b"Retry-After: 1\r\nAccess-Control-Allow-Origin: *\r\n"
-        transport.write(head + b"Content-Length: %d\r\n\r\n%b" % (len(body), body))  # type: ignore[attr-defined]
-        # Closing with the request unread would reset the connection and could discard the response.
-        asyncio.get_running_loop().call_later(0.05, transport.close)
 
 
 def _is_loggable(record: logging.LogRecord) -> bool:

@@ -88,7 +88,7 @@ async def test_edge_at_its_connection_limit_reports_no_capacity_and_redirects(ov
         await asyncio.gather(*(edge.subscribe() for _ in range(3)))
         assert node.data_plane.viewer_load.get_free_share() == 0
         assert await fetch_statuses(node, WATCH_TARGET, 2) == [307] * 2
-        assert await fetch_statuses(node, "/healthz", 2) == [503] * 2
+        assert await fetch_statuses(node, "/readyz", 2) == [503] * 2
         with pytest.raises(RequestError, match="503 connection_limit"):
             await edge.subscribe()
 
@@ -103,7 +103,7 @@ async def test_every_connection_above_the_limit_gets_503(monkeypatch) -> None:
     set_connection_limit(monkeypatch, 1)
     async with serve_live_edge() as edge, asyncio.timeout(20):
         await edge.subscribe()
-        status_lines = await asyncio.gather(*map(fetch_status_line, [b"", *[b"GET /healthz HTTP/1.0\r\n\r\n"] * 300]))
+        status_lines = await asyncio.gather(*map(fetch_status_line, [b"", *[b"GET /readyz HTTP/1.0\r\n\r\n"] * 300]))
     assert set(status_lines) == {b"HTTP/1.1 503 Service Unavailable\r\n"}
 
 
@@ -238,9 +238,9 @@ async def test_retries_for_a_refused_channel_leave_request_rate_for_another(monk
         assert 429 in await fetch_channel_statuses("channel-1", 50)
 
 
-@pytest.mark.xfail(reason="DB4", strict=True)
 async def test_edge_at_its_connection_limit_answers_the_liveness_probe(monkeypatch) -> None:
     set_connection_limit(monkeypatch, 1)
     async with serve_live_edge() as edge:
         await edge.subscribe()
         assert await fetch_statuses(edge.node, "/healthz", 1) == [200]
+        assert await fetch_statuses(edge.node, "/metrics", 1) == [200]

@@ -113,7 +113,7 @@ class StreamProtocol(asyncio.Protocol):
         elif (request := parse_plain_request(data)) and (request.collection == "watch" or not self.transport.refusal):
             self._start_request(request, None)
         elif (refusal := self.transport.refusal) is not None:
-            self.transport.switch_protocol(self._server.create_rejecting_protocol(refusal))
+            self.transport.switch_protocol(self._server.create_rejecting_protocol(refusal)).data_received(data)
         else:
             self.transport.switch_protocol(self._server.create_protocol()).data_received(data)
 
