@@ -1,17 +1,14 @@
 """`relaytree apply`."""
 
-import tempfile
 from pathlib import Path
 from typing import Annotated, Any
 
 import msgspec
-import numpy as np
 import typer
 
 from relaytree.cli.admin_client import AdminClient, ConfigDirectory, DryRunFlag, JsonFlag, LocalStateDirectory
 from relaytree.cli.admin_output import print_json, print_preview, print_records, print_saved_epoch
-from relaytree.model.scenario import DEMAND_DTYPE, Scenario
-from relaytree.model.scenario_files import read_topology, write_scenario
+from relaytree.model.scenario_files import encode_topology_files, read_topology
 from relaytree.model.topology import Node, Topology
 from relaytree.runtime.config import PROCESS_FILE, get_process_directory, load_process_config
 from relaytree.runtime.identity import create_node_directories, create_process_directory
@@ -26,7 +23,7 @@ def command(
 ) -> None:
     """Change sites, nodes, trunks, prices and channels, and issue the certificates of new and moved nodes."""
     client = AdminClient(config_directory, state_directory)
-    files = _encode_topology(read_topology(scenario_directory))
+    files = encode_topology_files(read_topology(scenario_directory))
     result = client.fetch_json("PUT", "topology", query={"dry_run": str(is_dry_run)}, body=files)
     topology = msgspec.convert(result.pop("topology"), Topology)
     directory, nodes = client.config_directory, [node for node in topology.nodes if not (node.is_removed or is_dry_run)]
@@ -69,9 +66,3 @@ def _print_result(result: dict[str, Any], new_directories: dict[str, str]) -> No
         )
     for name, path in new_directories.items():
         print(f"Copy {path} to the machine of {name}, and start it.")
-
-
-def _encode_topology(topology: Topology) -> dict[str, str]:
-    with tempfile.TemporaryDirectory() as directory:
-        write_scenario(Scenario(topology, np.empty(0, DEMAND_DTYPE)), Path(directory))
-        return {path.name: path.read_bytes().decode() for path in Path(directory).glob("*.csv")}

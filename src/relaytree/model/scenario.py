@@ -16,6 +16,8 @@ SLOWDOWN_ACTIONS = ("slow", "throttle")
 # The period of a Linux CPU quota.
 DEFAULT_SLOW_PERIOD_S = 0.1
 
+OperationAction = Literal["drain", "terminate", "set_price", "swap_origins", "event", "stall"]
+
 
 class Fault(msgspec.Struct, frozen=True):
     time_s: float
@@ -26,17 +28,37 @@ class Fault(msgspec.Struct, frozen=True):
     period_s: float | None = None  # For `slow`: the target stops once in each period. None: the default period.
 
 
+class Operation(msgspec.Struct, frozen=True):
+    """A row of operations.csv: something that an operator or a publisher does, and that is no failure."""
+
+    time_s: float
+    action: OperationAction
+    target: str
+    duration_s: float | None  # None: never undone.
+    value: float | None = None  # The price of `set_price`, or the viewer count of `event`.
+
+
 @dataclass(frozen=True, eq=False)
 class Scenario:
     topology: Topology
     demand: NDArray[Any]  # DEMAND_DTYPE, sorted by time_s; `edge` is a node index.
     faults: tuple[Fault, ...] = ()
+    operations: tuple[Operation, ...] = ()
 
     @property
     def duration_s(self) -> float:
-        """The time of the last demand row or of the end of the last fault."""
-        fault_end_times_s = [fault.time_s + (fault.duration_s or 0) for fault in self.faults]
-        return float(max([0.0, *self.demand["time_s"][-1:], *fault_end_times_s]))
+        """The time of the last demand row, or of the end of the last fault or operation."""
+        end_times_s = [fault.time_s + (fault.duration_s or 0) for fault in self.faults]
+        end_times_s += [operation.time_s + (operation.duration_s or 0) for operation in self.operations]
+        return float(max([0.0, *self.demand["time_s"][-1:], *end_times_s]))
+
+    def list_stalls_s(self, channel: int) -> list[tuple[float, float]]:
+        """Return the start and end time of each stall of the channel's publishers, in order."""
+        return sorted(
+            (operation.time_s, operation.time_s + (operation.duration_s or 0))
+            for operation in self.operations
+            if (operation.action, operation.target) == ("stall", f"channel:{self.topology.channels[channel].name}")
+        )
 
     def get_demand_at(self, time_s: float) -> NDArray[Any]:
         """Return the latest row of each (channel, edge) pair that has viewers at `time_s`, sorted by pair."""

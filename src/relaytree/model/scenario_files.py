@@ -3,6 +3,7 @@
 import csv
 import gzip
 import math
+import tempfile
 from collections.abc import Iterable, Sequence
 from pathlib import Path
 from typing import Any, get_args
@@ -16,7 +17,15 @@ from relaytree.model.addresses import is_valid_address, is_valid_http_url
 from relaytree.model.csv_table import CsvTable, escape_cell
 from relaytree.model.errors import InputError
 from relaytree.model.records import MAX_FRAME_SIZE_BYTES
-from relaytree.model.scenario import DEMAND_DTYPE, SLOWDOWN_ACTIONS, Fault, FaultAction, Scenario
+from relaytree.model.scenario import (
+    DEMAND_DTYPE,
+    SLOWDOWN_ACTIONS,
+    Fault,
+    FaultAction,
+    Operation,
+    OperationAction,
+    Scenario,
+)
 from relaytree.model.topology import (
     DEFAULT_DELAY_BOUND_MS,
     MAX_CHANNEL_COUNT,
@@ -41,6 +50,7 @@ _COLUMNS = {
     ),
     "demand": (("time_s", "channel", "edge", "viewers"), ()),
     "faults": (("time_s", "action", "target"), ("duration_s", "level", "period_s")),
+    "operations": (("time_s", "action", "target"), ("duration_s", "value")),
 }
 _MAX_DELAY_MS = 60_000
 _MAX_PRICE = 1e9
@@ -56,7 +66,9 @@ _SITE_DESCRIPTION = "a site of sites.csv"
 def read_scenario(directory: Path) -> Scenario:
     topology = read_topology(directory)
     faults = _read_faults(_open_table(directory, "faults"), topology) if _find_files(directory, "faults") else ()
-    return Scenario(topology, _read_demand(_open_table(directory, "demand"), topology), faults)
+    has_operations = _find_files(directory, "operations")
+    operations = _read_operations(_open_table(directory, "operations"), topology) if has_operations else ()
+    return Scenario(topology, _read_demand(_open_table(directory, "demand"), topology), faults, operations)
 
 
 def read_topology(directory: Path) -> Topology:
@@ -67,7 +79,7 @@ def read_topology(directory: Path) -> Topology:
     return Topology(sites, nodes, trunks, _read_channels(_open_table(directory, "channels"), nodes))
 
 
-def write_scenario(scenario: Scenario, directory: Path) -> None:
+def write_scenario(scenario: Scenario, directory: Path, is_compressed: bool = True) -> None:
     """Write `scenario` without its removed nodes and channels, replacing the scenario files of `directory`."""
     sites, nodes, channels = scenario.topology.sites, scenario.topology.nodes, scenario.topology.channels
     rows: dict[str, Iterable[Sequence[object]]] = {
@@ -93,6 +105,8 @@ def write_scenario(scenario: Scenario, directory: Path) -> None:
     }
     if scenario.faults:
         rows["faults"] = [(f.time_s, f.action, f.target, f.duration_s, f.level, f.period_s) for f in scenario.faults]
+    if scenario.operations:
+        rows["operations"] = [(o.time_s, o.action, o.target, o.duration_s, o.value) for o in scenario.operations]
     directory.mkdir(parents=True, exist_ok=True)
     for name in _COLUMNS:
         for path in _find_files(directory, name):
@@ -108,8 +122,16 @@ def write_scenario(scenario: Scenario, directory: Path) -> None:
         demand["channel"]
     )
     demand["edge"] = pa.array([escape_cell(node.name) for node in nodes]).take(demand["edge"])
-    with gzip.GzipFile(directory / "demand.csv.gz", "wb", compresslevel=3, mtime=0) as stream:
+    path = directory / "demand.csv"
+    with gzip.GzipFile(f"{path}.gz", "wb", compresslevel=3, mtime=0) if is_compressed else path.open("wb") as stream:
         pyarrow.csv.write_csv(pa.table(demand), stream)
+
+
+def encode_topology_files(topology: Topology) -> dict[str, str]:
+    """Return the text of each of the topology's CSV files, by file name."""
+    with tempfile.TemporaryDirectory() as directory:
+        write_scenario(Scenario(topology, np.empty(0, DEMAND_DTYPE)), Path(directory))
+        return {path.name: path.read_bytes().decode() for path in sorted(Path(directory).glob("*.csv"))}
 
 
 def _find_files(directory: Path, name: str) -> list[Path]:
@@ -235,11 +257,7 @@ def _read_demand(table: CsvTable, topology: Topology) -> NDArray[Any]:
 def _read_faults(table: CsvTable, topology: Topology) -> tuple[Fault, ...]:
     table.require_row_count(0, _MAX_FAULT_COUNT)
     actions = table.get_keywords("action", get_args(FaultAction))
-    trunk_targets = {
-        f"trunk:{topology.sites[first].name}/{topology.sites[second].name}"
-        for trunk in topology.trunks
-        for first, second in ((trunk.source_site, trunk.target_site), (trunk.target_site, trunk.source_site))
-    }
+    trunk_targets = _list_trunk_targets(topology)
     process_targets = {
         *_SYMBOLIC_FAULT_TARGETS,
         *(f"node:{node.name}" for node in topology.nodes),
@@ -274,3 +292,48 @@ def _read_faults(table: CsvTable, topology: Topology) -> tuple[Fault, ...]:
     periods_s = table.get_optional_numbers("period_s", 0.01, 60)
     faults = map(Fault, times_s, actions, targets, durations_s, levels, periods_s)
     return tuple(sorted(faults, key=lambda fault: fault.time_s))
+
+
+def _list_trunk_targets(topology: Topology) -> set[str]:
+    directions = (sites for trunk in topology.trunks for sites in (trunk.sites, trunk.sites[::-1]))
+    return {f"trunk:{topology.format_trunk(sites)}" for sites in directions}
+
+
+def _read_operations(table: CsvTable, topology: Topology) -> tuple[Operation, ...]:
+    table.require_row_count(0, _MAX_FAULT_COUNT)
+    operations = list(
+        map(
+            Operation,
+            table.get_numbers("time_s", 0, _MAX_TIME_S).tolist(),
+            table.get_keywords("action", get_args(OperationAction)),
+            table.get_texts("target"),
+            table.get_optional_numbers("duration_s", 0, _MAX_TIME_S),
+            table.get_optional_numbers("value", 0, _MAX_PRICE),
+        )
+    )
+    nodes, trunks = {f"node:{node.name}" for node in topology.nodes}, _list_trunk_targets(topology)
+    sites = {f"site:{site.name}" for site in topology.sites}
+    channels = {f"channel:{channel.name}": channel for channel in topology.channels}
+    redundant_channels = {target for target, channel in channels.items() if channel.backup_origin is not None}
+    single_processes = nodes | set(_SYMBOLIC_FAULT_TARGETS) - {"planner:all"}
+    for action, targets, description in (
+        ("drain", nodes | sites | trunks, "node:NAME, site:NAME or trunk:SITE_A/SITE_B with known names"),
+        (
+            "terminate",
+            single_processes,
+            "node:NAME with a known name, relay:busiest, planner:leader or planner:follower",
+        ),
+        ("set_price", trunks, "trunk:SITE_A/SITE_B with a trunk of trunks.csv"),
+        ("swap_origins", redundant_channels, "channel:NAME with a channel that has a backup_origin"),
+        ("event", set(channels), "channel:NAME with a known name"),
+        ("stall", set(channels), "channel:NAME with a known name"),
+    ):
+        is_valid = [row.action != action or row.target in targets for row in operations]
+        table.require("target", is_valid, f"action {action!r} expects {description}")
+    is_valid = [row.action not in ("event", "stall") or bool(row.duration_s) for row in operations]
+    table.require("duration_s", is_valid, "actions 'event' and 'stall' expect a duration above 0")
+    is_valid = [row.action != "set_price" or row.value is not None for row in operations]
+    table.require("value", is_valid, "action 'set_price' expects a price")
+    is_valid = [row.action != "event" or bool(row.value and row.value % 1 == 0) for row in operations]
+    table.require("value", is_valid, "action 'event' expects a viewer count of at least 1")
+    return tuple(sorted(operations, key=lambda operation: operation.time_s))

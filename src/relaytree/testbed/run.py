@@ -17,6 +17,7 @@ from relaytree.testbed.cluster.launcher import check_not_running, start_cluster
 from relaytree.testbed.cluster.provisioning import ClusterSettings
 from relaytree.testbed.cluster.resources import ResourceMonitor
 from relaytree.testbed.faults.injector import FaultInjector
+from relaytree.testbed.faults.operations import Operator
 from relaytree.testbed.faults.player import play_faults
 from relaytree.testbed.history import manifest
 from relaytree.testbed.history.manifest import LoadSettings, RunManifest
@@ -103,26 +104,31 @@ async def play_scenario(
     required: Sequence[Awaitable[None]] = (),
     background: Sequence[Awaitable[None]] = (),
 ) -> RunManifest:
-    """Play and record the faults until `load`, `script` and `required` have finished. `background` runs meanwhile."""
+    """Play faults and operations until `load`, `script` and `required` have finished. `background` runs meanwhile."""
     run = ActiveRun(cluster, FaultInjector(cluster), load.start_time_s, load.end_time_s)
     faults = [fault for fault in scenario.faults if fault.time_s < settings.duration_s]
+    operations = [operation for operation in scenario.operations if operation.time_s < settings.duration_s]
+    operator = Operator(cluster, run.injector)
     await _run_tasks(
         required=[load.wait_until_finished(), *required, *([_run_script(script, run)] if script else [])],
         background=[
             play_faults(run.injector, faults, load.start_time_s, progress.show_event),
+            operator.play_operations(operations, load.start_time_s, progress.show_event),
             *background,
             _show_elapsed_time(load, progress),
         ],
     )
     manifest.write_applied_faults(directory, run.injector.list_applied_faults())
+    # The checker knows only the prices of trunks.csv.
+    may_change_prices = script or any(operation.action == "set_price" for operation in operations)
     return RunManifest(
         load.start_time_s,
         load.end_time_s,
         planners={process.name: process.site for process in cluster.file.select_processes("planner")},
         load=settings.load,
         unexpected_exits=tuple(await cluster.describe_unexpected_exits()),
-        # A script can apply other prices than the scenario's, which the history would lack.
-        reported_bills=() if script else await cluster.fetch_bills(),
+        reported_bills=() if may_change_prices else await cluster.fetch_bills(),
+        operations=tuple(operator.applied_operations),
     )
 
 

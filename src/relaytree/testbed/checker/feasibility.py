@@ -15,6 +15,7 @@ from relaytree.testbed.checker.observations import Observations
 from relaytree.testbed.checker.promises.byte_limits import BURST_DURATION_S, BURST_SIZE_BYTES, BYTES_PER_KBIT
 from relaytree.testbed.checker.timelines.epochs import LinkKey
 from relaytree.testbed.checker.timelines.faults import Outage
+from relaytree.testbed.checker.timelines.operations import DrainedResources
 
 _HOP_DELAY_MS = 15.0  # A relay's scheduling delay.
 _QUEUE_DELAY_SHARE = 0.25  # Of the delay bound. Relays forward fragments at once, so a keyframe waits once per path.
@@ -68,18 +69,28 @@ def find_feasible_path(
     time_s: float,
     outages: tuple[Outage, ...],
     capacity: Capacity,
+    drained: DrainedResources,
 ) -> list[int] | None:
-    """Return nodes from the origin to `edge` that avoid `outages`, over existing subscriptions and new branches."""
+    """Return nodes from the origin to `edge` that avoid `outages`, over existing subscriptions and new branches.
+
+    No new branch leaves a `drained` node or passes a `drained` trunk.
+    """
     start_times_s: list[float] = [math.floor(time_s)]
     if capacity is Capacity.RESERVED:
         start_times_s.append(round(time_s - _REPAIR_RETRY_S, 1))
     usages = (_measure_usage(observations, each) for each in start_times_s)
-    paths = (_search_path(observations, channel, edge, usage, outages, capacity) for usage in usages)
+    paths = (_search_path(observations, channel, edge, usage, outages, capacity, drained) for usage in usages)
     return next(filter(None, paths), None)
 
 
 def _search_path(
-    observations: Observations, channel: int, edge: int, usage: _Usage, outages: tuple[Outage, ...], capacity: Capacity
+    observations: Observations,
+    channel: int,
+    edge: int,
+    usage: _Usage,
+    outages: tuple[Outage, ...],
+    capacity: Capacity,
+    drained: DrainedResources,
 ) -> list[int] | None:
     topology = observations.topology
     required_kbps, taken_kbps = _compute_required_kbps(observations, [channel]), usage.taken_kbps[capacity]
@@ -94,7 +105,7 @@ def _search_path(
     for trunk in topology.trunks:
         if (sites := (trunk.source_site, trunk.target_site)) not in cut_trunks:
             delays_ms[sites] = trunk.delay_ms
-            if trunk.capacity_mbps * 1000 - taken_kbps[sites] >= required_kbps:
+            if trunk.capacity_mbps * 1000 - taken_kbps[sites] >= required_kbps and sites not in drained.trunks:
                 open_sites[trunk.source_site].append(trunk.target_site)
     # A new link ends at `edge` itself, or at the edge of its site that has the most spare egress.
     link_targets = [
@@ -103,6 +114,8 @@ def _search_path(
     link_targets[topology.nodes[edge].site].append(edge)
 
     def list_new_children(node: int) -> list[int]:
+        if node in drained.nodes:
+            return []
         if capacity is Capacity.RESERVED:
             return [
                 target
@@ -130,6 +143,19 @@ def _search_path(
             hop_delay_ms = delays_ms.get((site, topology.nodes[target].site), math.inf) + _HOP_DELAY_MS
             heapq.heappush(queue, (delay_ms + hop_delay_ms, [*path, target]))
     return None
+
+
+def can_carry_backlog(
+    observations: Observations, channel: int, link: LinkKey, start_time_s: float, end_time_s: float
+) -> bool:
+    """Return whether the unreserved capacity of `link` carries in time the frames that a stall has held back."""
+    topology, drain_time_s = observations.topology, observations.topology.channels[channel].delay_bound_ms / 1000
+    backlog_kbit = _compute_required_kbps(observations, [channel]) * (end_time_s - start_time_s)
+    taken_kbps = _measure_usage(observations, math.floor(start_time_s) - 1).taken_kbps[Capacity.UNRESERVED]
+    sites = topology.nodes[link[0]].site, topology.nodes[link[1]].site
+    free_kbps = [topology.nodes[link[0]].egress_mbps * 1000 - taken_kbps[link[0]]]
+    free_kbps += [trunk.capacity_mbps * 1000 - taken_kbps[sites] for trunk in topology.trunks if trunk.sites == sites]
+    return min(free_kbps) * _QUEUE_DELAY_SHARE * drain_time_s >= backlog_kbit
 
 
 def _compute_required_kbps(observations: Observations, channel_indexes: Collection[int]) -> int:

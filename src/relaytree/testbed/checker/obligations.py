@@ -8,6 +8,7 @@ from relaytree.testbed.checker.promises.answers import RESOURCE_REASONS
 from relaytree.testbed.checker.streams import Pair, Stream
 from relaytree.testbed.checker.timelines.epochs import LinkKey
 from relaytree.testbed.checker.timelines.faults import RECOVERY_LIMIT_S, Outage
+from relaytree.testbed.checker.timelines.operations import DrainedResources
 
 # Standing reservations cover the joins that are forecast for this time.
 JOIN_HORIZON_S = 20.0
@@ -19,7 +20,7 @@ def find_obligation(stream: Stream) -> str | None:
     time_s, offset_s = request.end_time_s, pair.observations.clock_offset_s
     first_time_s, last_time_s = time_s - RECOVERY_LIMIT_S - offset_s, time_s + offset_s
     outages = faults.select_outages(first_time_s, last_time_s)
-    if faults.is_cut_off(pair.channel, pair.edge, outages):
+    if faults.is_cut_off(pair.channel, pair.edge, outages) or (stream.is_refused and pair.is_behind_backlog(time_s)):
         return None
     changes = _select_changes(pair, first_time_s, last_time_s) if stream.is_refused else []
     if any(_is_join_downstream(pair, outage) for outage in changes):
@@ -66,8 +67,14 @@ def _find_standing_obligation(stream: Stream, outages: tuple[Outage, ...], plan_
 
 def _describe_path(stream: Stream, outages: tuple[Outage, ...], capacity: Capacity) -> str | None:
     pair, observations = stream.pair, stream.pair.observations
-    path = find_feasible_path(observations, pair.channel, pair.edge, stream.request.end_time_s, outages, capacity)
-    if path is None:
+    time_s, drained = stream.request.end_time_s, DrainedResources()
+    if stream.is_refused:  # A drained resource takes no join, but must keep a stream that has no other path.
+        drained = observations.operations.find_drained_resources(stream.request.start_time_s - RECOVERY_LIMIT_S, time_s)
+    edges = [pair.edge]
+    if pair.edge in drained.nodes and observations.manifest.load.is_steered:  # It may only redirect.
+        edges = [edge for edge in _list_site_edges(pair) if edge not in drained.nodes]
+    paths = (find_feasible_path(observations, pair.channel, edge, time_s, outages, capacity, drained) for edge in edges)
+    if (path := next(filter(None, paths), None)) is None:
         return None
     names = " -> ".join(observations.topology.nodes[node].name for node in path)
     return f"{names} had {capacity.name.lower()} capacity and met the delay bound"

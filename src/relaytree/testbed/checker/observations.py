@@ -2,6 +2,7 @@
 
 from relaytree.testbed.checker.timelines.epochs import EpochTimeline
 from relaytree.testbed.checker.timelines.faults import FaultTimeline
+from relaytree.testbed.checker.timelines.operations import OperationTimeline
 from relaytree.testbed.checker.timelines.publications import read_publications
 from relaytree.testbed.checker.timelines.subscriptions import SubscriptionTimeline
 from relaytree.testbed.history.run import RunHistory
@@ -12,6 +13,7 @@ class Observations:
         self.history, self.manifest, self.topology = history, history.manifest, history.scenario.topology
         self.clock_offset_s = history.manifest.clock_offset_s
         self.faults = FaultTimeline(history)
+        self.operations = OperationTimeline(history)
         self.subscriptions = SubscriptionTimeline(history)
         self.epochs = EpochTimeline(history)
         self.publications = read_publications(history)

@@ -3,6 +3,7 @@
 import math
 from collections import defaultdict
 from collections.abc import Iterator
+from functools import partial
 from itertools import pairwise
 from typing import Any, NamedTuple
 
@@ -12,6 +13,7 @@ from numpy.typing import NDArray
 
 from relaytree.model.errors import InputError
 from relaytree.model.records import KEYFRAME_FLAG
+from relaytree.testbed.checker.backlogs import find_backlog_intervals_s
 from relaytree.testbed.checker.observations import Observations
 from relaytree.testbed.checker.timelines.faults import RECOVERY_LIMIT_S, Outage
 from relaytree.testbed.checker.violations import Kind, Violation
@@ -42,12 +44,23 @@ class Pair:
         self.slowdown_intervals_s = [interval_s for each in slowdowns for interval_s in self._find_dependencies_s(each)]
         # A slow edge pauses in every period.
         self.own_slowdowns = [each for each in slowdowns if each.fault.action == "slow" and edge in each.nodes]
-        self.upstream_outages = [
-            each
-            for each in observations.faults.outages
-            if observations.subscriptions.is_downstream(channel, edge, each)
-        ]
+        is_downstream = partial(observations.subscriptions.is_downstream, channel, edge)
+        outages = list(filter(is_downstream, observations.faults.outages))
+        # A stop by SIGTERM is no failure, unless it leaves the pair without a path.
+        self.avoidable_stops = list(filter(self._is_avoidable_stop, outages))
+        self.upstream_outages = [outage for outage in outages if outage not in self.avoidable_stops]
+        self.backlog_intervals_s = list(find_backlog_intervals_s(observations, channel, edge))
         self.streams: list[Stream] = []
+
+    def is_behind_backlog(self, time_s: float) -> bool:
+        return any(start_time_s <= time_s <= end_time_s for start_time_s, end_time_s in self.backlog_intervals_s)
+
+    def _is_avoidable_stop(self, outage: Outage) -> bool:
+        if not outage.fault.is_planned:
+            return False
+        faults = self.observations.faults
+        outages = faults.select_outages(outage.start_time_s - RECOVERY_LIMIT_S, outage.latest_start_time_s)
+        return not faults.is_cut_off(self.channel, self.edge, outages)
 
     def _find_dependencies_s(self, slowdown: Outage) -> Iterator[tuple[float, float]]:
         """Yield the intervals of `slowdown` in which no path avoided both it and the other faults."""
@@ -73,7 +86,7 @@ class Pair:
 
     def get_recovery_window_s(self, outage: Outage) -> tuple[float, float]:
         """Return the interval in which one of `upstream_outages` may affect the pair's viewers."""
-        last_time_s = outage.end_time_s if outage in (*self.pauses, *self.own_slowdowns) else outage.start_time_s
+        last_time_s = outage.end_time_s if outage in (*self.pauses, *self.own_slowdowns) else outage.latest_start_time_s
         offset_s = self.observations.clock_offset_s
         return outage.start_time_s - offset_s, last_time_s + RECOVERY_LIMIT_S + offset_s
 
@@ -91,13 +104,12 @@ class Pair:
         return all(faults.is_cut_off(self.channel, edge, outages) for edge in faults.site_edges[site])
 
     def describe_last_fault(self, time_s: float) -> str:
-        outages = [outage for outage in self.upstream_outages if outage.start_time_s <= time_s]
+        outages = [outage for outage in self.upstream_outages + self.avoidable_stops if outage.start_time_s <= time_s]
         if not outages:
             return "there was no fault upstream"
-        fault = outages[-1].fault
-        return (
-            f"the last fault upstream ({fault.action} {fault.target}) was {time_s - fault.start_time_s:.3f} s earlier"
-        )
+        fault = max(reversed(outages), key=lambda outage: outage.start_time_s).fault
+        action = "terminate" if fault.is_planned else fault.action
+        return f"the last fault upstream ({action} {fault.target}) was {time_s - fault.start_time_s:.3f} s earlier"
 
 
 class Stream:

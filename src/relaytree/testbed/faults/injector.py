@@ -18,7 +18,7 @@ from relaytree.testbed.history.manifest import AppliedFault
 
 KILL_ACTIONS = ("kill", "kill_wipe", "kill_rollback")
 NETWORK_ACTIONS = ("isolate", "cut", "throttle")
-_SIGNAL_DELIVERY_TIME_S = 0.01
+_SIGNAL_DELIVERY_TIME_S = _EXIT_POLL_INTERVAL_S = 0.01
 
 
 @dataclass(eq=False)
@@ -33,6 +33,7 @@ class InjectedFault:
     rate_limits: list[RateLimit] = field(default_factory=list)  # Of `throttle`.
     duty_cycle_task: asyncio.Task[None] | None = None  # Of `slow`.
     is_stopping: bool = False  # Always for `pause`, and in a part of each period for `slow`.
+    is_planned: bool = False
 
 
 class FaultInjector:
@@ -92,6 +93,20 @@ class FaultInjector:
                     self._disk_actions[name] = action
             return fault
 
+    async def terminate_process(self, target: str) -> InjectedFault:
+        """Send SIGTERM and wait for the exit. Other faults affect the process until then. `undo_fault` restarts it."""
+        (name,) = await self.resolve_target(target)
+        start_time_s = time.time()
+        self._cluster.signal_process(name, signal.SIGTERM)
+        try:
+            while self._cluster.is_process_running(name):
+                await asyncio.sleep(_EXIT_POLL_INTERVAL_S)
+        finally:  # The run may end first.
+            intervals_s = {name: (start_time_s, time.time())}
+            fault = InjectedFault("kill", target, [name], start_time_s, None, intervals_s, is_planned=True)
+            self._faults.append(fault)
+        return fault
+
     async def undo_fault(self, fault: InjectedFault) -> None:
         async with self._lock:
             fault.end_time_s = time.time()
@@ -131,6 +146,7 @@ class FaultInjector:
                 trunk=parse_trunk(self._cluster.topology, fault.target) if fault.target.startswith("trunk:") else None,
                 signal_intervals_s=fault.signal_intervals_s,
                 level=fault.level,
+                is_planned=fault.is_planned,
             )
             for fault in self._faults
         ]

@@ -12,7 +12,7 @@ from numpy.typing import NDArray
 from relaytree.model.errors import InputError
 from relaytree.model.file_names import encode_file_name
 from relaytree.model.json_files import read_json_file, write_json_file
-from relaytree.model.scenario import FaultAction, Scenario
+from relaytree.model.scenario import FaultAction, OperationAction, Scenario
 from relaytree.model.scenario_files import write_scenario
 from relaytree.model.topology import Channel
 from relaytree.testbed.video.settings import VideoSettings
@@ -66,6 +66,13 @@ class ReportedBill(msgspec.Struct, frozen=True):
     total: float
 
 
+class AppliedOperation(msgspec.Struct):
+    action: OperationAction
+    target: str  # As in operations.csv.
+    start_time_s: float  # Taken before the first request or signal.
+    end_time_s: float | None = None  # Taken after it was undone; None if it never was.
+
+
 class RunManifest(msgspec.Struct, frozen=True):
     start_time_s: float  # Time 0 of the scenario.
     end_time_s: float  # The load stops at this time.
@@ -77,6 +84,7 @@ class RunManifest(msgspec.Struct, frozen=True):
     cpu_time_s_by_role: dict[str, float] = {}  # Used by the cluster's processes while the load ran.
     peak_cpu_wait: CpuWait = CpuWait()  # Measured only in a local cluster.
     reported_bills: tuple[ReportedBill, ...] = ()  # From each planner that led at the end of the run.
+    operations: tuple[AppliedOperation, ...] = ()
     format_version: int = FORMAT_VERSION
 
 
@@ -91,6 +99,7 @@ class AppliedFault(msgspec.Struct, frozen=True):
     # By process: the times before and after its SIGKILL or SIGSTOP. Without an entry, both are `start_time_s`.
     signal_intervals_s: dict[str, tuple[float, float]] = {}
     level: float | None = None  # As in faults.csv.
+    is_planned: bool = False  # A `kill` by SIGTERM. Its signal interval ends when the process has exited.
 
     def get_signal_interval_s(self, process: str) -> tuple[float, float]:
         return self.signal_intervals_s.get(process, (self.start_time_s, self.start_time_s))

@@ -31,6 +31,7 @@ class PublisherJob(msgspec.Struct, frozen=True):
     channel_index: int
     origin_url: str
     is_backup: bool
+    stalls_s: list[tuple[float, float]] = []  # The frames of each interval of scenario time are sent at its end.
 
 
 class DemandChange(msgspec.Struct, frozen=True, array_like=True, gc=False):
@@ -66,7 +67,7 @@ def create_jobs(
 
     base_job = msgspec.structs.replace(base_job, channels=topology.channels)
     publishers = [
-        publisher
+        msgspec.structs.replace(publisher, stalls_s=scenario.list_stalls_s(index))
         for index, channel in enumerate(topology.channels)
         if settings.is_channel_played(index) and channel.origin in urls
         for publisher in _create_publisher_jobs(topology, index, urls)

@@ -58,7 +58,7 @@ class Publisher:
         channel_index, stream = self._job.channel_index, self._stream
         frame_index = stream.get_next_index(time.time() - start_time_s)
         while True:
-            due_time_s = start_time_s + stream.get_time_s(frame_index)
+            due_time_s = start_time_s + self._delay_for_stalls(stream.get_time_s(frame_index))
             if time.time() - due_time_s > _MAX_BACKLOG_S:
                 frame_index = stream.get_next_index(time.time() - start_time_s)
                 continue
@@ -72,6 +72,12 @@ class Publisher:
             self._frame_counts[channel_index] += 1
             frame_index += 1
             yield Frame(payload, is_keyframe)
+
+    def _delay_for_stalls(self, time_s: float) -> float:
+        for start_time_s, end_time_s in self._job.stalls_s:
+            if start_time_s <= time_s < end_time_s:
+                time_s = end_time_s
+        return time_s
 
 
 def create_job_streams(job: WorkerJob) -> list[Stream]:

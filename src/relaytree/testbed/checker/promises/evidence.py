@@ -43,6 +43,9 @@ def check_logs(observations: Observations) -> Iterator[Violation]:
     )
     for action, target in scheduled_faults - Counter((each.action, each.target) for each in history.faults):
         yield _create_violation(observations, f"the scenario's fault {action} {target} was not applied", "faults.json")
+    operations = Counter((row.action, row.target) for row in history.scenario.operations if row.time_s < last_time_s)
+    for operation in operations - Counter((row.action, row.target) for row in manifest.operations):
+        yield _create_violation(observations, f"the operation {' '.join(operation)} was not applied", "run.json")
 
 
 def check_observers(observations: Observations, lag_samples: dict[str, NDArray[Any]]) -> Iterator[Violation]:

@@ -32,9 +32,8 @@ def _spans_origin_change(stream: Stream, gap: GapRecord) -> bool:
     """
     faults = stream.pair.observations.faults
     origins = faults.list_origins(stream.pair.channel)
-    may_fail_over = len(origins) > 1 and (
-        stream.pair.is_recovering(gap.time_s) or not stream.is_live[: gap.frame_count].any()
-    )
+    is_resuming = not stream.is_live[: gap.frame_count].any()
+    may_fail_over = len(origins) > 1 and (stream.pair.is_recovering(gap.time_s) or is_resuming)
     # A fault explains only the marker that spans it, and a restart only one that follows the killed origin's frame.
     first_time_s, previous_origins = stream.request.start_time_s - REPLAY_BUFFER_S, origins
     previous_frame, publication = stream.get_frame_before(gap.frame_count), stream.pair.publication
@@ -45,6 +44,7 @@ def _spans_origin_change(stream: Stream, gap: GapRecord) -> bool:
         (may_fail_over and each.nodes.intersection(origins))
         or (each.is_kill and first_time_s < each.end_time_s and each.nodes.intersection(previous_origins))
         for each in faults.select_outages(first_time_s - RECOVERY_LIMIT_S, gap.time_s)
+        if is_resuming or each not in stream.pair.avoidable_stops
     )
     return has_changed and (gap.first_sequence - 1) >> INCARNATION_SHIFT < (gap.last_sequence + 1) >> INCARNATION_SHIFT
 

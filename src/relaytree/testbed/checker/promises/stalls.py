@@ -5,6 +5,7 @@ from collections.abc import Iterator
 import numpy as np
 
 from relaytree.testbed.checker.obligations import find_obligation
+from relaytree.testbed.checker.promises.answers import RESOURCE_REASONS
 from relaytree.testbed.checker.streams import Pair, Stream
 from relaytree.testbed.checker.timelines.faults import RECOVERY_LIMIT_S, Outage
 from relaytree.testbed.checker.violations import Kind, Violation
@@ -58,6 +59,9 @@ def _compute_deadline_s(pair: Pair, send_time_s: float, receive_time_s: float) -
         first_time_s, last_time_s = pair.get_recovery_window_s(pause)
         if send_time_s < pause.end_time_s and first_time_s <= deadline_s:
             deadline_s = max(deadline_s, last_time_s + extension_s)
+    for start_time_s, end_time_s in pair.backlog_intervals_s:
+        if start_time_s <= deadline_s:
+            deadline_s = max(deadline_s, end_time_s)
     return pair.extend_deadline_s(deadline_s)
 
 
@@ -78,7 +82,9 @@ def check_interruption(stream: Stream) -> Iterator[Violation]:
         is_below_slowdown = any(each.is_slowdown and each in recent_outages for each in pair.upstream_outages)
         is_cut_off = faults.is_cut_off(pair.channel, pair.edge, recent_outages)
         evidence = find_obligation(stream)
-        is_excused = not evidence and (is_cut_off or is_below_slowdown or pair.is_recovering(time_s))
+        is_below_stop = any(stop in recent_outages for stop in pair.avoidable_stops)
+        is_excused = not evidence and (is_cut_off or is_below_slowdown or is_below_stop or pair.is_recovering(time_s))
+        is_excused |= request.reason in RESOURCE_REASONS and pair.is_behind_backlog(time_s)
         description = f"{evidence}, but the edge ended the stream" if evidence else "the edge ended the stream"
     else:
         return

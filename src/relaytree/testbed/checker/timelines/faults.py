@@ -32,6 +32,12 @@ class Outage:
         return self.fault.action.startswith("kill")
 
     @property
+    def latest_start_time_s(self) -> float:
+        """After SIGTERM, a process may serve until it exits."""
+        exit_times_s = (interval_s[1] for interval_s in self.fault.signal_intervals_s.values())
+        return max(exit_times_s) if self.fault.is_planned else self.start_time_s
+
+    @property
     def is_slowdown(self) -> bool:
         """The target of a slowdown may or may not carry a stream, so no rule relies on either."""
         return self.fault.action in SLOWDOWN_ACTIONS
@@ -67,7 +73,9 @@ class FaultTimeline:
         return tuple(
             outage
             for outage in self.outages
-            if outage.start_time_s < first_time_s and last_time_s < min(outage.heal_times_s) and not outage.is_slowdown
+            if outage.latest_start_time_s < first_time_s
+            and last_time_s < min(outage.heal_times_s)
+            and not outage.is_slowdown
         )
 
     def select_pauses(self, node: int) -> list[Outage]:

@@ -57,9 +57,8 @@ class SubscriptionTimeline:
         is_origin_fault = self._topology.channels[channel].origin in outage.nodes
         if edge in outage.nodes or (is_origin_fault and not self._is_backup_active(channel, fault_time_s)):
             return True
-        upstream = self.select_upstream(
-            channel, edge, fault_time_s - self._clock_offset_s, max(last_time_s, fault_time_s + RECOVERY_LIMIT_S)
-        )
+        last_time_s = max(last_time_s, outage.latest_start_time_s + RECOVERY_LIMIT_S)
+        upstream = self.select_upstream(channel, edge, fault_time_s - self._clock_offset_s, last_time_s)
         return any(
             each.parent in outage.nodes or (nodes[each.parent].site, nodes[each.child].site) in outage.trunks
             for each in upstream
