@@ -16,6 +16,7 @@ COMMAND_SUMMARIES = {
     "Test on one machine": {
         "demo": "Run a small cluster through a flash crowd and three faults.",
         "run": "Play a scenario on a local cluster and check every promise.",
+        "search": "Play random networks and faults on virtual time, and keep those that fail.",
         "verify": "Check a recorded run again.",
         "cluster": "Start or stop a local cluster without load.",
         "load": "Play and record publishers and viewers on a running cluster.",
