@@ -18,6 +18,7 @@ from relaytree.model.scenario import Scenario
 from relaytree.model.sizing import compute_declared_descriptor
 from relaytree.testbed.cluster.handle import LocalCluster
 from tests.support.cluster import create_scenario
+from tests.support.gateways import read_gateway_arguments
 from tests.support.waiting import wait_until
 
 pytestmark = pytest.mark.skipif(shutil.which("ffmpeg") is None, reason="ffmpeg is not installed")
@@ -169,11 +170,8 @@ async def test_gateway_recipe_carries_a_source_and_its_end_is_not_replayed(
     with socket.socket(type=socket.SOCK_STREAM if protocol == "rtmp" else socket.SOCK_DGRAM) as probe:
         probe.bind(("127.0.0.1", 0))
         address = f"{protocol}://127.0.0.1:{probe.getsockname()[1]}"
-    gateway_input, source_output = {
-        "rtmp": (["-listen", "1", "-i", f"{address}/live/key"], ["-f", "flv", f"{address}/live/key"]),
-        "srt": (["-i", f"{address}?mode=listener"], ["-f", "mpegts", address]),
-    }[protocol]
-    gateway_arguments = "-analyzeduration", "500000", *gateway_input, *get_publisher_output(cluster)
+    source_output = ["-f", "flv", f"{address}/live/key"] if protocol == "rtmp" else ["-f", "mpegts", address]
+    gateway_arguments = read_gateway_arguments(address, get_publisher_output(cluster)[-1])
     player, edge = Player(tmp_path), f"{PLAYER_SITE}-001"
 
     async def run_source() -> None:

@@ -73,7 +73,9 @@ async def put_part(origin, data, offset):
 async def test_consecutive_ranges_are_one_stream_that_ends_when_idle(origin, monkeypatch):
     monkeypatch.setattr(partial_uploads, "PUBLISHER_IDLE_TIMEOUT_S", 3.0)
     data = GOP * 3
-    for offset in range(0, len(data), 1000):
+    async with aiohttp.request("PUT", origin.url + TARGET, data=TABLES) as response:
+        assert response.status == 200
+    for offset in range(len(TABLES), len(data), 1000):
         assert await put_part(origin, data[offset : offset + 1000], offset) == 200
         assert origin.data_plane.has_publisher
     await wait_until(lambda: not origin.data_plane.has_publisher)

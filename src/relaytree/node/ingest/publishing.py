@@ -91,6 +91,7 @@ class PublishingService:
         self._inputs: dict[int, ChannelInput] = {}
         self._initial_descriptors = InitialDescriptors()
         self._table_versions: dict[int, TableVersions] = {}
+        self._first_parts: dict[tuple[int, Role], tuple[int, TransportStreamSegmenter]] = {}  # With the body's size.
         self._partial_uploads = PartialUploads()
         self._timers: dict[int, asyncio.TimerHandle] = {}
         data_plane.plan.stale_index_callbacks.append(self._discard_channels)
@@ -165,7 +166,9 @@ class PublishingService:
                 if not has_standby or replaced is None or not channel_input.is_sending(replaced, time.monotonic()):
                     self._start_publication(channel, role)
                 if is_transport_stream:
-                    await _read_transport_stream(read_chunk, publication, self._get_table_versions(channel))
+                    await _read_transport_stream(
+                        read_chunk, publication, self._select_segmenter(request, channel, role)
+                    )
                 else:
                     await _read_records(read_chunk, publication)
         except TimeoutError:
@@ -188,11 +191,18 @@ class PublishingService:
             await asyncio.sleep(CHECK_INTERVAL_S)
         return create_json_response({"frame_count": source.numbered_count, "last_sequence": source.last_sequence})
 
-    def _get_table_versions(self, channel: int) -> TableVersions:
-        """The two origins of a channel do not know each other's tables, so they use different numbers."""
+    def _select_segmenter(self, request: web.Request, channel: int, role: Role) -> TransportStreamSegmenter:
+        """The first part of a partial upload has no Content-Range, but the tables and the parameter sets."""
+        size_bytes, segmenter = self._first_parts.pop((channel, role), (None, None))
+        if segmenter is not None and size_bytes == parse_range_start(request):
+            return segmenter
+        # The two origins of a channel do not know each other's tables, so they use different version numbers.
         plan, versions = self._data_plane.plan, self._table_versions.setdefault(channel, TableVersions())
         versions.offset = VERSION_COUNT // 2 if plan.index == plan.directory.channels[channel].backup_origin else 0
-        return versions
+        segmenter = TransportStreamSegmenter(time.monotonic, versions)
+        if request.content_length:
+            self._first_parts[channel, role] = request.content_length, segmenter
+        return segmenter
 
     def _update_idle_inputs(self) -> None:
         """Without a publisher, no timer would notice that a channel's declaration has changed."""
@@ -217,6 +227,8 @@ class PublishingService:
     def _discard_channels(self, stale: StaleIndexes) -> None:
         for channel in stale.channels.keys() & self._inputs.keys():
             self._table_versions.pop(channel, None)
+            for role in get_args(Role):
+                self._first_parts.pop((channel, role), None)
             refusal = stale.channels[channel]
             status = 404 if refusal.reason == "unknown_channel" else 503
             for role in self._inputs.pop(channel).publishers:
@@ -286,8 +298,10 @@ async def _read_records(read_chunk: ReadChunk, publication: Publication) -> None
         raise InputError(f"the body ends inside a record, after {publication.frame_count} complete frames")
 
 
-async def _read_transport_stream(read_chunk: ReadChunk, publication: Publication, versions: TableVersions) -> None:
-    segmenter, loop = TransportStreamSegmenter(time.monotonic, versions), asyncio.get_running_loop()
+async def _read_transport_stream(
+    read_chunk: ReadChunk, publication: Publication, segmenter: TransportStreamSegmenter
+) -> None:
+    loop = asyncio.get_running_loop()
     leading_payloads = deque[bytes](maxlen=_MAX_LEADING_SEGMENT_COUNT)
     timer: asyncio.TimerHandle | None = None
 
