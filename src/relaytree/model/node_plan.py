@@ -147,7 +147,7 @@ class NodePlan:
         self.is_drained = self.is_topology_changing = False
         self._descriptors: dict[int, Descriptor] = {}
         self._outgrown_channels: set[int] = set()  # Refused because of a new descriptor.
-        self._descriptor_epochs: dict[int, int] = {}  # By channel: when its descriptor last changed.
+        self._descriptor_epochs: dict[int, int] = {}  # By channel: when its descriptor last rose.
         self._assignments: dict[int, OriginAssignment] = {}
         # By channel: a lost epoch in which it had another assignment. It is not published until it has a later one.
         self.assignment_conflicts: dict[int, int] = {}
@@ -274,7 +274,8 @@ class NodePlan:
 
     def _find_outgrown_channels(self, update: NodeUpdate) -> None:
         for channel, descriptor in update.descriptors.items():
-            if descriptor != self._descriptors.get(channel):
+            old_fields = msgspec.structs.astuple(self.get_descriptor(channel))
+            if any(new > old for new, old in zip(msgspec.structs.astuple(descriptor), old_fields, strict=True)):
                 self._descriptor_epochs[channel] = update.epoch
         for channel, refusal in update.refusals.items():
             is_new = refusal is not None and refusal.reason == "capacity" and channel not in self.refusals
