@@ -62,14 +62,15 @@ def check_run(
     numbering, delivery = order.NumberingCheck(observations), evidence.DeliveryCheck(observations)
     for pair in read_pairs(observations):
         for stream in pair.streams:
-            for stream_check in (*_STREAM_CHECKS, numbering.check_stream):
+            numbering.add_stream(stream)
+            for stream_check in _STREAM_CHECKS:
                 yield from stream_check(stream)
         samples = delay.select_delay_samples(pair)
         yield from delay.check_delay(pair, samples)
         yield from refusals.check_refusals(pair)
         yield from delivery.check_pair(pair)
         measure_pair(pair, samples)
-    yield from numbering.check_connections()
+    yield from numbering.check_channels()
 
     for link, records in byte_limits.read_link_records(observations):
         yield from byte_limits.check_byte_limit(observations, link, records)

@@ -1,10 +1,12 @@
 """Frames and gap markers cover every sequence number once and in order, and each number means one unchanged frame."""
 
+from collections import defaultdict
 from collections.abc import Iterator
 from dataclasses import dataclass
 from itertools import pairwise
 
 import numpy as np
+from msgspec.structs import replace
 
 from relaytree.testbed.checker.observations import Observations
 from relaytree.testbed.checker.promises.gaps import INCARNATION_SHIFT
@@ -51,12 +53,14 @@ def check_payloads(stream: Stream) -> Iterator[Violation]:
 
 @dataclass
 class _Numbering:
-    """The sequence numbers that an origin gave to the frames of one publisher connection."""
+    """A range of sequence numbers that an origin gave to consecutive frames of one publisher connection."""
 
+    connection: int
     offset: int  # The sequence minus the feed index.
-    frame_number: int  # Of any of these frames.
+    first_frame_number: int
     first_sequence: int
     last_sequence: int
+    violation: Violation  # Without its message: where and when the first frame was received.
 
 
 class NumberingCheck:
@@ -64,40 +68,54 @@ class NumberingCheck:
 
     def __init__(self, observations: Observations) -> None:
         self._observations = observations
-        self._numberings: dict[tuple[int, int, int], _Numbering] = {}  # By (channel, connection, activation).
+        self._numberings: defaultdict[int, list[_Numbering]] = defaultdict(list)  # By channel.
 
-    def check_stream(self, stream: Stream) -> Iterator[Violation]:
+    def add_stream(self, stream: Stream) -> None:
         sequences, frame_numbers = stream.sequences[stream.is_intact], stream.frame_numbers[stream.is_intact]
         if not len(sequences):
             return
         connections = stream.pair.publication.connection_indexes[frame_numbers]
-        # With a backup, an origin numbers one connection anew each time that it becomes the active one.
-        has_backup = len(self._observations.faults.list_origins(stream.pair.channel)) > 1
         offsets = sequences.view(np.int64) - stream.pair.publication.feed_indexes[frame_numbers]
+        times_s = stream.receive_times_s[stream.is_intact]
         boundaries = np.flatnonzero(np.diff(connections) | np.diff(offsets)) + 1
         for start, end in pairwise([0, *boundaries, len(sequences)]):
-            offset, first, last = int(offsets[start]), int(sequences[start]), int(sequences[end - 1])
-            key = stream.pair.channel, int(connections[start]), first >> INCARNATION_SHIFT if has_backup else 0
-            numbering = self._numberings.setdefault(key, _Numbering(offset, int(frame_numbers[start]), first, last))
-            if numbering.offset != offset:
-                message = (
-                    f"published frame {frame_numbers[start]} has sequence {first}; other frames of its connection "
-                    f"imply {first - offset + numbering.offset}, so a frame was dropped, repeated or renumbered"
-                )
-                yield stream.create_violation(Kind.NUMBERING, stream.receive_times_s[stream.is_intact][start], message)
-                return
-            numbering.first_sequence = min(numbering.first_sequence, first)
-            numbering.last_sequence = max(numbering.last_sequence, last)
+            numbering = _Numbering(
+                *(int(connections[start]), int(offsets[start]), int(frame_numbers[start])),
+                *(int(sequences[start]), int(sequences[end - 1])),
+                stream.create_violation(Kind.NUMBERING, times_s[start], ""),
+            )
+            self._numberings[stream.pair.channel].append(numbering)
 
-    def check_connections(self) -> Iterator[Violation]:
-        """Call after `check_stream` has seen every stream."""
-        items = sorted(self._numberings.items(), key=lambda item: (item[0][0], item[1].frame_number))
-        for ((channel, *_), earlier), ((next_channel, index, _), later) in pairwise(items):
-            if channel == next_channel and later.first_sequence <= earlier.last_sequence:
-                yield Violation(
-                    Kind.NUMBERING,
-                    self._observations.publications[channel].connections[index].start_time_s,
-                    f"{self._observations.topology.channels[channel].name}: a new publisher connection got sequence "
-                    f"{later.first_sequence}; an earlier one had reached {earlier.last_sequence}",
-                    f"load/*.json, connection {index} of channel {channel}",
-                )
+    def check_channels(self) -> Iterator[Violation]:
+        """Call after `add_stream` has seen every stream."""
+        for channel, numberings in sorted(self._numberings.items()):
+            has_backup = len(self._observations.faults.list_origins(channel)) > 1
+            earlier, *later_numberings = sorted(numberings, key=lambda numbering: numbering.first_sequence)
+            for later in later_numberings:
+                if (later.connection, later.offset) == (earlier.connection, earlier.offset):
+                    earlier.last_sequence = max(earlier.last_sequence, later.last_sequence)
+                    continue
+                if problem := _find_numbering_problem(earlier, later, has_backup):
+                    message = (
+                        f"published frame {later.first_frame_number} has sequence {later.first_sequence}; {problem}"
+                    )
+                    yield replace(later.violation, message=later.violation.message + message)
+                earlier = max(earlier, later, key=lambda numbering: numbering.last_sequence)
+
+
+def _find_numbering_problem(earlier: _Numbering, later: _Numbering, has_backup: bool) -> str | None:
+    """No viewer has received a frame between the two ranges."""
+    # With a backup, an origin numbers one connection anew each time that it becomes the active one.
+    is_activation = (
+        has_backup and earlier.last_sequence >> INCARNATION_SHIFT < later.first_sequence >> INCARNATION_SHIFT
+    )
+    if later.connection == earlier.connection and not is_activation:
+        expected_sequence = later.first_sequence - later.offset + earlier.offset
+        return (
+            f"other frames of its connection imply {expected_sequence}, so a frame was dropped, repeated or renumbered"
+        )
+    if later.first_sequence <= earlier.last_sequence:
+        return f"another publisher connection had reached {earlier.last_sequence}"
+    if later.first_frame_number < earlier.first_frame_number:
+        return f"the later frame {earlier.first_frame_number} has the lower sequence {earlier.first_sequence}"
+    return None

@@ -1,0 +1,103 @@
+"""Planned operations and publishers' stalls are no failures."""
+
+from dataclasses import replace as replace_fields
+
+import pytest
+from msgspec.structs import replace
+
+from relaytree.model.scenario import Operation
+from relaytree.model.scenario_files import read_scenario, write_scenario
+from relaytree.model.topology import Node
+from relaytree.testbed.history.manifest import AppliedOperation
+from tests.support.history import START_TIME_S, TOPOLOGY, check_directory
+
+
+def add_operation(history, action, target, start_time_s, end_time_s):
+    operation = AppliedOperation(action, target, START_TIME_S + start_time_s, START_TIME_S + end_time_s)
+    history.manifest = replace(history.manifest, operations=(*history.manifest.operations, operation))
+
+
+def add_stop(history, node, time_s, exit_time_s):
+    history.add_fault("kill", f"node:{node}", time_s, exit_time_s + 1 - time_s)
+    history.set_signal_interval(node, time_s, exit_time_s)
+    history.faults[-1] = replace(history.faults[-1], is_planned=True)
+
+
+def check_with_scheduled_operation(history, operation):
+    directory = history.write() / "scenario"
+    write_scenario(replace_fields(read_scenario(directory), operations=(operation,)), directory)
+    return check_directory(history.directory)
+
+
+def test_drain_excuses_no_gap(history):
+    add_operation(history, "drain", "node:east-1", 5, 10)
+    history.east.lose_frames(5.1, 5.5)
+    assert history.check() == {"gap"}
+
+
+@pytest.mark.parametrize(
+    ("targets", "time_s", "expected"),
+    [
+        (["trunk:source/west"], 7, {"feasible_refusal"}),
+        (["trunk:source/west", "site:east"], 7, set()),
+        (["trunk:source/west", "trunk:west/east"], 7, set()),
+        (["trunk:source/west", "site:east"], 12.5, {"feasible_refusal"}),
+        (["node:west-1"], 7, {"feasible_refusal"}),
+    ],
+)
+def test_join_may_be_refused_only_if_every_path_is_drained(history, targets, time_s, expected):
+    for target in targets:
+        add_operation(history, "drain", target, 5, 10)
+    history.refuse("west-1", time_s).request.channel = history.add_channel("sports")
+    assert history.check() - {"missing_evidence"} == expected
+
+
+def test_drain_of_every_path_excuses_no_end(history):
+    for target in ("trunk:source/west", "site:east"):
+        add_operation(history, "drain", target, 5, 10)
+    history.west.end(6, 6.1)
+    assert history.check() - {"missing_evidence"} == {"interruption"}
+
+
+def test_stop_of_a_relay_excuses_neither_a_gap_nor_delay(history):
+    add_stop(history, "east-1", 5, 5.5)
+    history.east.lose_frames(5.1, 5.5)
+    history.east.hold_frames(5.6, 6.6)
+    assert history.check() == {"gap", "delay"}
+    history.faults[-1] = replace(history.faults[-1], is_planned=False)
+    assert history.check() == set()
+
+
+@pytest.mark.parametrize(("gap_time_s", "expected"), [(9.5, set()), (10.5, {"gap"})])
+def test_stop_of_the_only_origin_excuses_a_gap_until_two_seconds_after_its_exit(history, gap_time_s, expected):
+    add_stop(history, "origin", 5, 8)
+    history.east.lose_frames(gap_time_s - 0.5, gap_time_s)
+    assert history.check() == expected
+
+
+@pytest.mark.parametrize(
+    ("capacity_mbps", "time_s", "expected"), [(80, 6, {"delay"}), (4, 6, set()), (4, 18, {"delay"})]
+)
+def test_backlog_excuses_delay_only_for_ten_seconds_on_a_full_path(history, capacity_mbps, time_s, expected):
+    trunks = tuple(replace(trunk, capacity_mbps=capacity_mbps) for trunk in TOPOLOGY.trunks)
+    history.topology = replace(TOPOLOGY, trunks=trunks)
+    add_operation(history, "stall", "channel:news", 5, 6)
+    history.west.hold_frames(time_s, time_s + 0.9)
+    assert check_with_scheduled_operation(history, Operation(5, "stall", "channel:news", 1)) == expected
+
+
+def test_operation_that_was_not_applied_is_missing_evidence(history):
+    assert check_with_scheduled_operation(history, Operation(5, "drain", "node:east-1", 1)) == {"missing_evidence"}
+
+
+@pytest.mark.parametrize(("backup_frame_numbers", "expected"), [(range(160, 200), set()), ((), {"numbering"})])
+def test_origin_skips_frames_only_while_the_other_origin_is_active(history, backup_frame_numbers, expected):
+    nodes, channel = (*TOPOLOGY.nodes, Node("backup", 0, "origin", 100)), TOPOLOGY.channels[0]
+    history.topology = replace(TOPOLOGY, nodes=nodes, channels=(replace(channel, backup_origin=len(nodes) - 1),))
+    history.connections.append(replace(history.connections[0], is_backup=True))
+    history.backup_frame_numbers = backup_frame_numbers
+    for viewing in (history.east, history.west):
+        viewing.frames = [frame for frame in viewing.frames if frame.frame_number != 200]
+        for frame in viewing.frames:
+            frame.sequence -= frame.frame_number > 200
+    assert history.check() - {"missing_evidence"} == expected
