@@ -143,6 +143,17 @@ def test_video_that_never_has_parameter_sets_has_no_keyframe_and_is_rejected():
         segment_chunks(chunks, 1)
 
 
+def test_missing_parameter_sets_are_reported_to_the_request_and_not_to_the_timer():
+    now_s = 0.0
+    segmenter = TransportStreamSegmenter(lambda: now_s)
+    segmenter.parse_chunk(TABLES + create_packet(VIDEO_PID, PES_HEADER + join_units(b"\x65\x88"), True))
+    segmenter.parse_chunk(create_packet(VIDEO_PID, PES_HEADER, True))
+    now_s = 13.0
+    segmenter.close_segment()
+    with pytest.raises(InputError):
+        segmenter.parse_chunk(NULL_PACKET)
+
+
 @requires_ffmpeg
 @pytest.mark.parametrize("encoder", ["libaom-av1 -cpu-used 8 -usage realtime", "libvpx-vp9 -deadline realtime"])
 def test_video_of_an_unlisted_type_starts_at_the_indicator(encoder):

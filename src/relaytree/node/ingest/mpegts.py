@@ -73,11 +73,13 @@ class TransportStreamSegmenter:
         return bool(self._payload or self._unclassified_packets)
 
     def parse_chunk(self, chunk: bytes) -> list[Segment]:
-        """Return the segments that `chunk` completes. Raise `InputError` if the input is no transport stream."""
+        """Return the segments that `chunk` completes. Raise `InputError` if no player could use the input."""
         self._segments = []
         if packets := self._reader.read_packets(chunk):
             self._table_deadline_s = min(self._table_deadline_s, self._get_time_s() + START_TIMEOUT_S)
             self._parse_packets(self._unclassified_packets + packets, can_wait=True)
+            if self._reference is not None:
+                self._reference.detector.check_parameters(self._reference.pid, self._get_time_s())
         return self._segments
 
     def close_segment(self) -> list[Segment]:
@@ -121,7 +123,6 @@ class TransportStreamSegmenter:
                         break
                     is_keyframe = stream.detector.classify_picture(packet, headers, now_s)
                     if is_reference:
-                        stream.detector.check_parameters(pid, now_s)
                         self._start_picture(stream, packet, is_keyframe, now_s)
                         if is_keyframe:
                             packets = self._complete_keyframe(stream, packets, offset, headers)
