@@ -30,7 +30,7 @@ _NEW_CONNECTIONS_SHARE, _OTHER_CONNECTIONS_SHARE = 0.2, 0.3
 _MAX_NEW_CONNECTION_DURATION_S = 0.01  # Several times a handshake and a request.
 # An authenticated connection may take this CPU time per byte, which ordinary framing and TLS stay far below, and
 # this share of the time in addition.
-_AUTHENTICATED_BYTE_DURATION_S, _AUTHENTICATED_SHARE = 8e-9, 0.03
+_AUTHENTICATED_BYTE_DURATION_S, _AUTHENTICATED_SHARE = 20e-9, 0.03
 CONNECTION_DURATION_S, _READ_DURATION_S = 200e-6, 40e-6  # Estimates of the event loop's own work.
 _MAX_READ_DURATION_S = 0.005  # A longer read has included a garbage collection, which its connection did not cause.
 _MAX_BURST_DURATION_S = 4 * _MAX_READ_DURATION_S
@@ -85,8 +85,8 @@ class CpuBudget:
 class InputBudgets:
     """What the unauthenticated connections of one listener share."""
 
-    def __init__(self) -> None:
-        self.new_connections = CpuBudget(_NEW_CONNECTIONS_SHARE)
+    def __init__(self, new_connections_share: float = _NEW_CONNECTIONS_SHARE) -> None:
+        self.new_connections = CpuBudget(new_connections_share)
         self.other_connections = CpuBudget(_OTHER_CONNECTIONS_SHARE)
         self.read_buffer = memoryview(bytearray(_AUTHENTICATED_READ_BYTES))
         self._sizes_bytes: OrderedDict[LimitedConnection, int] = OrderedDict()  # Oldest first.

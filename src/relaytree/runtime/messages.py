@@ -28,6 +28,7 @@ from relaytree.runtime.tls import Credentials, Identity, get_peer_identity
 LENGTH_PREFIX = struct.Struct("!I")
 MAX_PROTOCOL_NAME_BYTES = 256
 LISTEN_BACKLOG = 4096
+_MAX_HANDSHAKE_SHARE = 0.5  # The nodes of a lost frontend arrive together, and each counts until its handshake ends.
 SLICE_SIZE_BYTES = 1 << 20
 TLS_RECORD_SIZE_BYTES = 16 << 10
 
@@ -170,7 +171,9 @@ class MessageServer:
         except OSError as error:
             raise OperationError(f"cannot listen on {address}: {error}") from error
         self.port = int(listener.getsockname()[1])
-        self._acceptor = Acceptor(listener, InputBudgets(), create_protocol, lambda: credentials.server_context)
+        self._acceptor = Acceptor(
+            listener, InputBudgets(_MAX_HANDSHAKE_SHARE), create_protocol, lambda: credentials.server_context
+        )
 
     def close(self) -> None:
         """Stop listening and close every connection."""
