@@ -127,7 +127,7 @@ class ViewerStatistics:
             if not times_s[0] < first_time_s < end_time_s:
                 continue
             pair = next(each.pair for each in reversed(streams) if each.request.start_time_s < first_time_s)
-            if outage not in pair.upstream_outages:
+            if outage not in pair.upstream_outages + pair.avoidable_stops:
                 continue
             other_outages = tuple(each for each in faults.select_outages(first_time_s, first_time_s) if each != outage)
             if faults.is_cut_off(pair.channel, pair.edge, other_outages):
@@ -158,7 +158,7 @@ class ViewerStatistics:
         fault = outage.fault
         save_time_s = next((each for each in self._observations.epochs.save_times_s if each > fault.start_time_s), None)
         return FaultEffect(
-            action=fault.action,
+            action=fault.describe_action(),
             target=fault.target,
             resolved_targets=[*fault.nodes, *fault.planners, *(fault.trunk or ())],
             time_s=round(fault.start_time_s - self._start_time_s, 3),

@@ -33,6 +33,17 @@ def test_failover_is_one_gap_marker(history):
     assert history.check() == set()
 
 
+@pytest.mark.parametrize(("sites", "expected"), [(("east", "west"), set()), (("east",), {"gap"})])
+def test_cuts_excuse_a_failover_only_where_the_origin_has_no_path(history, sites, expected):
+    history.faults.clear()
+    history.scenario_faults.clear()
+    for site in sites:
+        history.add_fault("cut", f"trunk:source/{site}", 5, 100)
+    switch_to_backup(history.east)
+    history.west.end(5, 5, "closed")
+    assert history.check() - {"missing_evidence"} == expected
+
+
 def test_edges_that_number_the_backups_frames_differently_are_rejected(history):
     switch_to_backup(history.east)
     switch_to_backup(history.west, (2 << 32) + 1)

@@ -108,7 +108,7 @@ class Pair:
         if not outages:
             return "there was no fault upstream"
         fault = max(reversed(outages), key=lambda outage: outage.start_time_s).fault
-        action = "terminate" if fault.is_planned else fault.action
+        action = fault.describe_action()
         return f"the last fault upstream ({action} {fault.target}) was {time_s - fault.start_time_s:.3f} s earlier"
 
 

@@ -101,6 +101,9 @@ class AppliedFault(msgspec.Struct, frozen=True):
     level: float | None = None  # As in faults.csv.
     is_planned: bool = False  # A `kill` by SIGTERM. Its signal interval ends when the process has exited.
 
+    def describe_action(self) -> str:
+        return "terminate" if self.is_planned else self.action
+
     def get_signal_interval_s(self, process: str) -> tuple[float, float]:
         return self.signal_intervals_s.get(process, (self.start_time_s, self.start_time_s))
 

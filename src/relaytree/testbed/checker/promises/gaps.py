@@ -29,6 +29,7 @@ def _spans_origin_change(stream: Stream, gap: GapRecord) -> bool:
     """Return whether the gap covers the numbers that a restarted origin, or the successor of a failed one, skipped.
 
     Only a restart is exempt from the 2 s. A viewer that resumes gets the marker of a failover whenever it does so.
+    An origin also counts as failed for an edge to which faults have left it no path.
     """
     faults = stream.pair.observations.faults
     origins = faults.list_origins(stream.pair.channel)
@@ -40,11 +41,16 @@ def _spans_origin_change(stream: Stream, gap: GapRecord) -> bool:
     if previous_frame is not None and previous_frame.frame_number < len(publication.send_times_s):
         first_time_s = publication.send_times_s[previous_frame.frame_number]
         previous_origins = origins[-1:] if publication.is_backup[previous_frame.frame_number] else origins[:1]
-    has_changed = any(
-        (may_fail_over and each.nodes.intersection(origins))
-        or (each.is_kill and first_time_s < each.end_time_s and each.nodes.intersection(previous_origins))
-        for each in faults.select_outages(first_time_s - RECOVERY_LIMIT_S, gap.time_s)
-        if is_resuming or each not in stream.pair.avoidable_stops
+    outages = tuple(
+        outage
+        for outage in faults.select_outages(first_time_s - RECOVERY_LIMIT_S, gap.time_s)
+        if is_resuming or outage not in stream.pair.avoidable_stops
+    )
+    connected_origins = faults.select_connected_origins(stream.pair.channel, stream.pair.edge, outages)
+    has_changed = (may_fail_over and not set(previous_origins) <= set(connected_origins)) or any(
+        (may_fail_over and outage.nodes.intersection(origins))
+        or (outage.is_kill and first_time_s < outage.end_time_s and outage.nodes.intersection(previous_origins))
+        for outage in outages
     )
     return has_changed and (gap.first_sequence - 1) >> INCARNATION_SHIFT < (gap.last_sequence + 1) >> INCARNATION_SHIFT
 
