@@ -4,24 +4,30 @@ import contextlib
 import json
 import shutil
 import tarfile
+import time
 from pathlib import Path
 
 import pytest
 
+from relaytree.client import Client
 from relaytree.model.scenario_files import read_scenario
 from relaytree.planning.steiner.lower_bound import compute_average_lower_bound
 from tests.support.cluster import run_command
-from tests.support.operator import Deployment
+from tests.support.operator import Deployment, publish_frames
 
-NODES = ("origin", "hub-1", "hub-2", "far-1")
+# For the first two archives, whose expected.json omits these.
+DEFAULT_EXPECTATIONS = {"nodes": ["origin", "hub-1", "hub-2", "far-1"], "drains": {"drained_nodes": ["hub-1"]}}
 
 
-@pytest.fixture(params=["version-1", "version-2"])
+@pytest.fixture(params=["version-1", "version-2", "version-3"])
 def expected(request: pytest.FixtureRequest, tmp_path: Path) -> dict:
     """Extract the files into `tmp_path`, and return what the release read from them."""
     with tarfile.open(Path(__file__).with_name(f"{request.param}.tar.xz")) as archive:
         archive.extractall(tmp_path)
-    return json.loads((tmp_path / "expected.json").read_text())
+    expected = DEFAULT_EXPECTATIONS | json.loads((tmp_path / "expected.json").read_text())
+    if "previous_publish_token" in expected and time.time() > expected["credentials"][-1]["expiry_time_s"]:
+        del expected["previous_publish_token"], expected["credentials"][-1]  # An overlap lasts a year at most.
+    return expected
 
 
 @pytest.mark.parametrize("grouping", ["link", "trunk", "channel", "interval"])
@@ -51,18 +57,24 @@ def test_run_history_gives_the_same_report(expected: dict, tmp_path: Path) -> No
 
 async def test_cluster_continues_from_its_epoch_logs_and_from_its_backup(expected: dict, tmp_path: Path) -> None:
     async def assert_service(deployment: Deployment) -> None:
-        for name in (*deployment.planners, "frontend-1", *NODES):
+        for name in (*deployment.planners, "frontend-1", *expected["nodes"]):
             deployment.start_process(name)
-        await deployment.wait_until_ready(*deployment.planners, *set(NODES) - {"hub-1"})  # That one is drained.
+        serving_nodes = set(expected["nodes"]).difference(expected["drains"]["drained_nodes"])
+        await deployment.wait_until_ready(*deployment.planners, *serving_nodes)
         status = await deployment.operator.fetch_json("status")
-        assert status["drained_nodes"] == ["hub-1"]
+        assert {key: status[key] for key in expected["drains"]} == expected["drains"]
         (event,) = (await deployment.operator.fetch_json("event", "list"))["events"]
         assert event["name"] == "final"
         if "credentials" in expected:
             assert (await deployment.operator.fetch_json("token", "list"))["credentials"] == expected["credentials"]
         record = await deployment.fetch_document(status["leader"], f"/v1/epochs/{expected['backup']['epoch']}")
         assert record["epoch_hash"] == expected["backup"]["epoch_hash"]
-        async with deployment.publish_frames("origin", "news"), deployment.watch_without_gaps("far-1", "news"):
+        # In version 3, the previous token overlaps the current one, and `origin` is the successor of a handover.
+        client = Client(expected.get("previous_publish_token", deployment.tokens.publish), deployment.ssl_context)
+        async with (
+            publish_frames(client, deployment.get_url("origin"), "news"),
+            deployment.watch_without_gaps("far-1", "news"),
+        ):
             assert not list((tmp_path / "data").rglob("*.damaged"))
 
     with contextlib.closing(Deployment(tmp_path)) as deployment:
