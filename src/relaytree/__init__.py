@@ -1,1 +1,3 @@
 """An overlay that carries live channels from origins to edges over cheap, delay-bounded trees."""
+
+__version__ = "0.2.0"

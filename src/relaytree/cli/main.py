@@ -7,6 +7,7 @@ from typing import Annotated
 
 import typer
 
+from relaytree import __version__
 from relaytree.cli.kernel_cache import select_kernel_cache
 from relaytree.model.errors import exit_on_error
 
@@ -53,9 +54,7 @@ COMMAND_SUMMARIES = {
 
 def _print_version(is_requested: bool) -> None:
     if is_requested:
-        from importlib.metadata import version  # Its import would delay every other command.
-
-        print(f"relaytree {version('relaytree')}")
+        print(f"relaytree {__version__}")
         raise typer.Exit
 
 

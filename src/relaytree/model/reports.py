@@ -59,6 +59,10 @@ class NodeReport(msgspec.Struct, omit_defaults=True, tag=True, gc=False):
     # Sources whose links are nearly full, and the node itself if it has just stalled. They show how far a shortage has
     # spread, and cause no move.
     short_sources: tuple[int, ...] = ()
+    # The (channel, reason) of each answer 503 that viewers got in the last few seconds.
+    refused_requests: tuple[tuple[int, str], ...] = ()
+    # Origins only: the channels whose connected publishers have all stalled at some time in the last few seconds.
+    interrupted_channels: tuple[int, ...] = ()
     # Origins only: the descriptors that the meters have published, where they differ from the plan's.
     descriptors: dict[int, Descriptor] = {}
     # Origins only: variable streams that still fit their declared descriptors, which apply if a link cannot grow.

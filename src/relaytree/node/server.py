@@ -10,6 +10,7 @@ import msgspec
 from aiohttp import web
 from prometheus_client.core import CounterMetricFamily, GaugeMetricFamily, HistogramMetricFamily, Metric
 
+from relaytree import __version__
 from relaytree.model.delay_histogram import DELAY_BUCKET_BOUNDS_MS, DELAY_BUCKET_COUNT
 from relaytree.model.refusal import Refusal
 from relaytree.model.reports import NodeReport
@@ -17,11 +18,12 @@ from relaytree.node.control.confirmations import EpochConfirmations
 from relaytree.node.final_answers import check_missed_revocation, confirm_error
 from relaytree.node.ingest.publishing import PublishingService
 from relaytree.node.interface import DataPlane
+from relaytree.node.recent_failures import RecentFailures
 from relaytree.node.requests import get_drain_reason, get_unready_reason, resolve_channel
-from relaytree.node.viewers.stream_protocol import STREAM_ROUTE, StreamProtocol
+from relaytree.node.viewers.stream_protocol import STREAM_ROUTE, StreamProtocol, StreamRequest
 from relaytree.node.viewers.subscriptions import SubscriptionService
 from relaytree.node.workers.pool import WorkerPool
-from relaytree.runtime.authorization import Authorizer
+from relaytree.runtime.authorization import Authorizer, Permission
 from relaytree.runtime.config import ClusterConfig, ProcessOptions, load_process_config
 from relaytree.runtime.http import HttpError, HttpServer, create_json_response
 from relaytree.runtime.limits import count_available_cpus
@@ -40,8 +42,9 @@ class NodeApi:
         check_token = partial(check_missed_revocation, self.confirmations, server.was_token_revoked)
         self._publishing = publishing = PublishingService(data_plane, check_token)
         self.predict_standby_keyframes = publishing.predict_standby_keyframes
-        pool.create_protocol = self._create_protocol = partial(StreamProtocol, server, subscriptions.open_stream)
+        pool.create_protocol = self._create_protocol = partial(StreamProtocol, server, self._open_stream)
         pool.requests.record_work = data_plane.record_deferrable_work
+        self._recent_failures = RecentFailures()
         self._reported_delay_counts = [0] * DELAY_BUCKET_COUNT
         frames_path, stream_path = "/v1/channels/{channel:[^/]+}/frames", "/v1/channels/{channel:[^/]+}/stream.ts"
         server.add_route("PUT", frames_path, "publish", publishing.put_frames)
@@ -72,6 +75,8 @@ class NodeApi:
         self._subscriptions.capacity.record_connection_refusals(self._server.get_error_count("connection_limit"))
         report.is_unreachable_by_viewers = self._subscriptions.arrivals.is_unreachable(time.monotonic())
         report.viewer_shortage = self._subscriptions.capacity.find_shortage()
+        self._recent_failures.record_stalls(self._publishing.publications)
+        self._recent_failures.complete_report(report)
 
     def close_streams(self) -> None:
         refusal = Refusal("shutdown", f"{self._data_plane.plan.name} is stopping")
@@ -85,6 +90,17 @@ class NodeApi:
     def _find_full_reason(self) -> Refusal | None:
         return self._subscriptions.capacity.find_full_reason() if self._is_edge() else None
 
+    async def _open_stream(
+        self, request: StreamRequest, permission: Permission, protocol: StreamProtocol
+    ) -> str | None:
+        try:
+            return await self._subscriptions.open_stream(request, permission, protocol)
+        except HttpError as error:
+            channel = self._data_plane.plan.channel_indexes.get(request.channel_name)
+            if error.status == 503 and channel is not None:
+                self._recent_failures.record_refusal(channel, error.reason)
+            raise
+
     async def _get_stream(self, request: web.Request) -> web.StreamResponse:
         resolve_channel(self._data_plane, request.match_info["channel"])
         if not self._is_edge():
@@ -97,7 +113,7 @@ class NodeApi:
             "publishers": self._publishing.describe_publishers("main"),
             "backup_publishers": self._publishing.describe_publishers("backup"),
         }
-        status = msgspec.structs.asdict(self._data_plane.get_status())
+        status = msgspec.structs.asdict(self._data_plane.get_status()) | {"version": __version__}
         status["viewer_workers"] = [
             {
                 "pid": each.pid,

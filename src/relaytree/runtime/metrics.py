@@ -6,6 +6,8 @@ from prometheus_client import CollectorRegistry, ProcessCollector, generate_late
 from prometheus_client.core import CounterMetricFamily, GaugeMetricFamily, Metric
 from prometheus_client.registry import Collector
 
+from relaytree import __version__
+
 METRIC_PREFIX = "relaytree_"
 
 _FamilyType = type[CounterMetricFamily] | type[GaugeMetricFamily]
@@ -19,6 +21,7 @@ class Metrics(Collector):
         self._registry = CollectorRegistry()
         self._registry.register(self)
         ProcessCollector(registry=self._registry)
+        self.add_labeled_gauge("build_info", "Always 1.", "version", lambda: {__version__: 1})
 
     def add_gauge(self, name: str, description: str, get_value: Callable[[], float]) -> None:
         self.add_source(lambda: [GaugeMetricFamily(METRIC_PREFIX + name, description, get_value())])
