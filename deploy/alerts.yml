@@ -22,6 +22,13 @@ groups:
         for: 30s
         labels: {severity: page}
         annotations: {summary: "{{ $value }} watched channels have no publisher; relaytree status names them."}
+      - alert: RelaytreeViewersWithoutVideo
+        expr: >-
+          max by (kind) (relaytree_planner_problems{kind=~"lost_sites|stalled_publishers|refused_requests|unreachable_edges"}
+          and on (instance) relaytree_planner_is_leader == 1) > 0
+        for: 30s
+        labels: {severity: page}
+        annotations: {summary: "The leader reports {{ $labels.kind }}; see relaytree status."}
       - alert: RelaytreeDegraded
         expr: >-
           max by (kind) (relaytree_planner_problems{kind=~"no_nodes|disconnected_nodes|partitioned_nodes|overloaded_nodes|frontend_down|unreleased_capacity|unserved_pairs|full_edges"}

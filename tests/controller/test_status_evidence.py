@@ -10,7 +10,8 @@ import numpy as np
 import pytest
 
 from relaytree.controller.admin.explanation import explain_pair
-from relaytree.controller.admin.health import HealthMonitor, find_published_channels
+from relaytree.controller.admin.health import HealthMonitor
+from relaytree.controller.admin.problems import ProblemTable
 from relaytree.controller.dashboard.view import SiteTraffic
 from relaytree.controller.planner.replica import PlannerReplica
 from relaytree.controller.planner.report_table import DemandRows
@@ -44,7 +45,7 @@ def create_monitor(plan, *reports):
     service = SimpleNamespace(
         get_status=lambda: SimpleNamespace(leader_name="planner-1"), list_unavailable_replicas=list
     )
-    return HealthMonitor("planner-1", SimpleNamespace(frontends=[]), replica, service)
+    return HealthMonitor("planner-1", SimpleNamespace(frontends=[]), replica, service, ProblemTable())
 
 
 async def test_planned_pair_that_stays_without_video_impairs_the_state(plan):
@@ -65,21 +66,22 @@ def test_refusal_impairs_the_state_between_the_retries_of_its_viewer(plan, monke
         [],
     )
     for time_s, current_plan in ((0, plan), (1, refusing_plan), (5, plan), (7, plan)):
-        monkeypatch.setattr("relaytree.controller.admin.health.time", SimpleNamespace(monotonic=partial(float, time_s)))
+        clock = SimpleNamespace(monotonic=partial(float, time_s), time=partial(float, time_s))
+        monkeypatch.setattr("relaytree.controller.admin.health.time", clock)
         monitor._replica.saved.plan = current_plan
         states.append(monitor.evaluate_health().state)
     assert states == ["healthy", "impaired", "impaired", "healthy"]
 
 
 def test_audience_of_a_lost_edge_without_a_report_is_unknown(plan):
-    (problem,) = create_monitor(dataclasses.replace(plan, lost_nodes=frozenset({EDGE}))).evaluate_health().problems
-    assert (problem.kind, problem.viewer_count) == ("lost_nodes", None)
+    problems = create_monitor(dataclasses.replace(plan, lost_nodes=frozenset({EDGE}))).evaluate_health().problems
+    assert {problem.kind: problem.viewer_count for problem in problems} == {"lost_sites": None, "lost_nodes": None}
 
 
 @pytest.mark.parametrize("node", [ORIGIN, EDGE])
 def test_explanation_has_no_path_with_a_lost_node(plan, node):
-    assert explain_pair(plan, 0, EDGE, 5, plan.epoch, True).path
-    explanation = explain_pair(dataclasses.replace(plan, lost_nodes=frozenset({node})), 0, EDGE, 5, plan.epoch, True)
+    assert explain_pair(plan, 0, EDGE, 5, plan.epoch, {}).path
+    explanation = explain_pair(dataclasses.replace(plan, lost_nodes=frozenset({node})), 0, EDGE, 5, plan.epoch, {})
     assert (explanation.path, explanation.backup_path) == ([], [])
     assert explanation.refusal.message == f"{TOPOLOGY.nodes[node].name} is lost"
 
@@ -90,6 +92,14 @@ def test_lost_origin_has_no_traffic(plan):
     assert not SiteTraffic(dataclasses.replace(plan, lost_nodes=frozenset({ORIGIN})), demand).traffic_mbps.any()
 
 
-def test_origin_that_cannot_report_publishers_is_not_taken_to_have_none(plan):
-    assert not find_published_channels(plan, {ORIGIN: NodeReport(ORIGIN, 1, 1)})
-    assert 0 in find_published_channels(plan, {ORIGIN: NodeReport(ORIGIN, 1, 1, omits_publishers=True)})
+def test_late_pair_impairs_the_state_with_its_first_report(plan):
+    report = NodeReport(EDGE, 1, 1, True, late_delays_ms={0: 560})
+    health = create_monitor(plan, SequencedReport(1, 1, report, array("I", [0, 5]).tobytes())).evaluate_health()
+    (problem,) = health.problems
+    assert (health.state, problem.kind, problem.viewer_count) == ("impaired", "delay", 5)
+    assert problem.message.endswith(f"{TOPOLOGY.channels[0].name} (560 ms at {TOPOLOGY.nodes[EDGE].name})")
+
+
+def test_report_with_the_channels_of_a_later_epoch_is_no_error(plan):
+    report = NodeReport(EDGE, 1, 2, True, late_delays_ms={999: 560}, refused_requests=((999, "no_publisher"),))
+    assert create_monitor(plan, SequencedReport(1, 1, report)).evaluate_health().state == "healthy"

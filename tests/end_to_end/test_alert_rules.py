@@ -8,7 +8,7 @@ from pathlib import Path
 
 import pytest
 
-from relaytree.controller.admin.health import ProblemKind
+from relaytree.controller.admin.problems import ProblemKind
 
 ALERT_RULES_PATH = Path(__file__).parents[2] / "deploy" / "alerts.yml"
 SAMPLE_INTERVAL_S, FAULT_TIME_S, DAY_S = 15, 600, 86_400
@@ -63,6 +63,7 @@ CASES = {
     "outdated plan of a follower": (dict.fromkeys(FOLLOWER_PLAN_SERIES, 20), 660, set()),
     "frontend down": ({name_problem_series("frontend_down"): 1}, 180, {"Degraded"}),
     "pairs without video": ({name_problem_series("unserved_pairs"): 1}, 180, {"Degraded"}),
+    "stalling publisher": ({name_problem_series("stalled_publishers"): 1}, 180, {"ViewersWithoutVideo"}),
     "refusal": ({f'relaytree_planner_pairs{{{LEADER}, state="refused"}}': 1}, 60, {"RefusedPairs"}),
     "no protection": ({f'relaytree_planner_pairs{{{LEADER}, state="unprotected"}}': 11}, 660, {"UnprotectedPairs"}),
     "lost trunk": ({f"relaytree_planner_lost_trunks{{{LEADER}}}": 2}, 90, {"LostNodesOrTrunks"}),

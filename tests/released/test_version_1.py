@@ -14,6 +14,7 @@ from relaytree.model.scenario_files import read_scenario
 from relaytree.planning.steiner.lower_bound import compute_average_lower_bound
 from tests.support.cluster import run_command
 from tests.support.operator import Deployment, publish_frames
+from tests.support.waiting import wait_until
 
 # For the first two archives, whose expected.json omits these.
 DEFAULT_EXPECTATIONS = {"nodes": ["origin", "hub-1", "hub-2", "far-1"], "drains": {"drained_nodes": ["hub-1"]}}
@@ -71,11 +72,13 @@ async def test_cluster_continues_from_its_epoch_logs_and_from_its_backup(expecte
         assert record["epoch_hash"] == expected["backup"]["epoch_hash"]
         # In version 3, the previous token overlaps the current one, and `origin` is the successor of a handover.
         client = Client(expected.get("previous_publish_token", deployment.tokens.publish), deployment.ssl_context)
-        async with (
-            publish_frames(client, deployment.get_url("origin"), "news"),
-            deployment.watch_without_gaps("far-1", "news"),
-        ):
-            assert not list((tmp_path / "data").rglob("*.damaged"))
+        async with publish_frames(client, deployment.get_url("origin"), "news"):
+            await wait_until(lambda: has_publisher(deployment), 60)
+            async with deployment.watch_without_gaps("far-1", "news"):
+                assert not list((tmp_path / "data").rglob("*.damaged"))
+
+    async def has_publisher(deployment: Deployment) -> bool:
+        return (await deployment.fetch_document("origin", "/v1/status"))["publishers"].get("news", {}).get("is_active")
 
     with contextlib.closing(Deployment(tmp_path)) as deployment:
         deployment.host = expected["host"]

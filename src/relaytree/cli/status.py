@@ -3,8 +3,11 @@
 from collections import Counter
 from datetime import UTC, datetime
 
+import msgspec
+
 from relaytree.cli.admin_client import AdminClient, ConfigDirectory, JsonFlag, LocalStateDirectory
 from relaytree.cli.admin_output import print_json, print_records, print_table
+from relaytree.controller.admin.problems import Problem, split_problems
 
 
 def command(
@@ -20,6 +23,7 @@ def command(
     rows = {
         "state": status.get("state", "unknown"),
         "leader": status["leader"],
+        "version": status.get("version"),
         "quorum": f"{status['healthy_replica_count']} of {replica_count} healthy, {status['quorum_count']} required",
         "epoch": f"{status['saved_epoch']} ({status['epoch_hash']})",
         "epoch lag": f"{status['max_epoch_lag']} {_format_counts(status['lagging_nodes'])}",
@@ -42,7 +46,8 @@ def command(
     print()
     if status.get("problems"):
         columns = ("state", "start_time", "viewer_count", "message")
-        print_table(columns, [[problem[column] for column in columns] for problem in status["problems"]])
+        lines = msgspec.to_builtins(split_problems(msgspec.convert(status["problems"], list[Problem])))
+        print_table(columns, [[line[column] for column in columns] for line in lines])
         print()
     print_records(status["replicas"])
 

@@ -1,4 +1,4 @@
-"""The layer between the epoch log and the planner that keeps the ledger as part of the replicated state."""
+"""The layer between the epoch log and the planner that adds the ledger and the problems to the replicated state."""
 
 import asyncio
 import dataclasses
@@ -17,6 +17,7 @@ from relaytree.consensus.service import ReplicaService
 from relaytree.controller.admin.estimates import create_first_viewers
 from relaytree.controller.admin.ledger import Ledger
 from relaytree.controller.admin.live_demand import get_live_demand
+from relaytree.controller.admin.problems import ProblemTable
 from relaytree.controller.planner.replica import PlannerReplica
 from relaytree.controller.planner.report_table import DemandRows
 from relaytree.controller.timing import FRONTEND_SILENCE_TIMEOUT_S
@@ -57,12 +58,14 @@ class _Payload(msgspec.Struct, frozen=True, array_like=True):
     elapsed_s: float | None = None  # Monotonic time since the previous epoch, unless the leader has restarted.
     epoch_loss: EpochLoss | None = None  # The latest that the leader knows.
     late_save: _LateSave | None = None  # Of the previous epoch.
+    problems: bytes | None = None  # From `ProblemTable.encode_rows`; None: unchanged.
 
 
 class _SnapshotData(msgspec.Struct, frozen=True, array_like=True):
     plan: bytes
     ledger: bytes
     epoch_loss: EpochLoss | None = None
+    problems: bytes = b""
 
 
 class BilledLog:
@@ -72,6 +75,7 @@ class BilledLog:
     """
 
     def __init__(self, replica: PlannerReplica) -> None:
+        self.problems = ProblemTable()
         self._replica = replica
         self._ledger, self._ledger_lock = Ledger(), asyncio.Lock()
         # This thread does all work on the ledger, in order, so that the next epoch is planned during a charge.
@@ -92,7 +96,8 @@ class BilledLog:
         shares, self._unsaved_shares = self._unsaved_shares, None
         if (elapsed_s := self._log.get_last_entry_age_s()) is not None:
             elapsed_s = max(elapsed_s, time.monotonic() - self._proposal_time_s)
-        entry = _Payload(payload, shares, elapsed_s, self._replica.epoch_loss, self._late_save)
+        problems = self.problems.encode_rows() if self.problems.has_unsaved_changes() else None
+        entry = _Payload(payload, shares, elapsed_s, self._replica.epoch_loss, self._late_save, problems)
         return await self._log.propose(epoch, msgspec.msgpack.encode(entry))
 
     async def read_ledger(self, function: Callable[[Ledger, Plan], Result]) -> Result:
@@ -106,6 +111,8 @@ class BilledLog:
         payload, previous_plan = msgspec.msgpack.decode(entry.payload, type=_Payload), self._replica.saved.plan
         _check_entry_version(payload.delta)
         self._replica.record_epoch_loss(payload.epoch_loss)
+        if payload.problems is not None:
+            self.problems.load_saved_rows(payload.problems)
         elapsed_s = math.inf if payload.elapsed_s is None else payload.elapsed_s
         self._proposal_time_s = min(self._proposal_time_s + elapsed_s, time.monotonic())
         async with self._ledger_lock:
@@ -119,6 +126,7 @@ class BilledLog:
         snapshot = msgspec.msgpack.decode(data, type=_SnapshotData)
         _check_entry_version(snapshot.plan)
         self._replica.record_epoch_loss(snapshot.epoch_loss)
+        self.problems.load_saved_rows(snapshot.problems)
         previous_epoch = self._replica.saved.epoch
         async with self._ledger_lock:
             await self._replica.load_snapshot(epoch, epoch_hash, snapshot.plan)
@@ -127,8 +135,9 @@ class BilledLog:
                 self._proposal_time_s = math.inf
 
     async def create_snapshot(self) -> bytes:
-        encoded_ledger = self._encode_ledger()
-        snapshot = _SnapshotData(await self._replica.create_snapshot(), await encoded_ledger, self._replica.epoch_loss)
+        encoded_ledger, problems = self._encode_ledger(), self.problems.saved_data
+        plan = await self._replica.create_snapshot()
+        snapshot = _SnapshotData(plan, await encoded_ledger, self._replica.epoch_loss, problems)
         await self._finish_charge()
         return msgspec.msgpack.encode(snapshot)
 

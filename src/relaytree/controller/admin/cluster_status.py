@@ -5,8 +5,9 @@ from collections import Counter
 import msgspec
 import numpy as np
 
+from relaytree import __version__
 from relaytree.consensus.service import PeerStatus, ReplicaStatus
-from relaytree.controller.admin.health import Health, Problem, State
+from relaytree.controller.admin.problems import Health, Problem, State
 from relaytree.controller.planner.replica import PlannerReplica
 from relaytree.model.lost_epochs import EpochLoss
 from relaytree.model.plan import Plan
@@ -19,6 +20,7 @@ _MAX_LAGGING_NODE_COUNT = 10
 class ClusterStatus(msgspec.Struct, frozen=True):
     state: State
     problems: list[Problem]
+    version: str  # Of the leader.
     leader: str | None
     saved_epoch: int
     epoch_hash: str
@@ -59,6 +61,7 @@ def create_cluster_status(
     return ClusterStatus(
         state=health.state,
         problems=health.problems,
+        version=__version__,
         leader=log_status.leader_name,
         saved_epoch=plan.epoch,
         epoch_hash=replica.saved.epoch_hash,

@@ -1,8 +1,11 @@
 """The path of one (channel, edge) pair, or the resource that refuses it."""
 
+from collections.abc import Mapping
+
 import msgspec
 import numpy as np
 
+from relaytree.controller.admin.problem_checks import find_published_channels
 from relaytree.model.node_plan import NO_NODE, Link
 from relaytree.model.plan import Plan, compute_pair_keys, compute_parents
 from relaytree.model.plan_delta import select_rows
@@ -34,25 +37,22 @@ class Explanation(msgspec.Struct, frozen=True):
     viewer_count: int
     is_estimate: bool  # The saved epoch does not serve the pair, so this is the plan that a viewer would cause.
     delay_bound_ms: float
-    delay_ms: float | None
+    delay_ms: float | None  # Predicted.
     path: list[Hop]  # From the origin; empty if the pair is refused.
     backup_path: list[Hop]
     refusal: PairRefusal | None
     origin: str  # The active one.
     has_publisher: bool
+    no_video_reason: str | None  # Why the pair has no video now, or would have none.
+    late_delay_ms: int | None  # The measured delay, if it exceeds the bound.
 
 
 def explain_pair(
-    plan: Plan,
-    channel: int,
-    edge: int,
-    viewer_count: int,
-    epoch: int,
-    has_publisher: bool,
-    edge_report: NodeReport | None = None,
+    plan: Plan, channel: int, edge: int, viewer_count: int, epoch: int, reports: Mapping[int, NodeReport]
 ) -> Explanation:
     """`plan` is the saved `epoch`, or an estimate that started from it."""
-    topology, refusal = plan.topology, None
+    topology, refusal, edge_report = plan.topology, None, reports.get(edge)
+    has_publisher = channel in find_published_channels(plan, reports)
     shortage = None if edge_report is None else edge_report.viewer_shortage
     rows, is_refused = select_rows(plan.refusals, compute_pair_keys(np.array([edge]), np.array([channel])))
     if is_refused[0]:
@@ -77,7 +77,22 @@ def explain_pair(
         refusal=refusal,
         origin=topology.nodes[plan.get_active_origin(channel)].name,
         has_publisher=has_publisher,
+        no_video_reason=refusal.message if refusal else _find_interruption(plan, channel, edge, has_publisher, reports),
+        late_delay_ms=None if edge_report is None else edge_report.late_delays_ms.get(channel),
     )
+
+
+def _find_interruption(
+    plan: Plan, channel: int, edge: int, has_publisher: bool, reports: Mapping[int, NodeReport]
+) -> str | None:
+    nodes, origin = plan.topology.nodes, plan.get_active_origin(channel)
+    if not has_publisher:
+        return f"the channel has no publisher at its origin {nodes[origin].name}"
+    if channel in reports[origin].interrupted_channels:
+        return f"the publisher at {nodes[origin].name} stalls"
+    if edge in reports and channel in reports[edge].unserved_channels:
+        return f"{nodes[edge].name} has no working parent"
+    return None
 
 
 def _trace_path(plan: Plan, channel: int, edge: int, is_backup: bool) -> list[Hop]:

@@ -28,7 +28,7 @@ from relaytree.controller.admin.estimates import (
 from relaytree.controller.admin.event_confirmations import estimate_confirmations
 from relaytree.controller.admin.explanation import explain_pair
 from relaytree.controller.admin.export import create_scenario_archive
-from relaytree.controller.admin.health import HealthMonitor, find_published_channels
+from relaytree.controller.admin.health import HealthMonitor
 from relaytree.controller.admin.live_demand import get_live_demand
 from relaytree.controller.planner.credential_file import CredentialFile
 from relaytree.controller.planner.replica import PlannerReplica
@@ -149,14 +149,13 @@ class AdminApi:
         edge = names.find_edge(plan.topology, request.query.get("edge", ""))
         viewer_count = int(demand.viewer_counts[(demand.channels == channel) & (demand.edges == edge)].sum())
         reports = self._replica.get_reports()
-        has_publisher, report = channel in find_published_channels(plan, reports), reports.get(edge)
-        explanation = explain_pair(plan, channel, edge, viewer_count, plan.epoch, has_publisher, report)
+        explanation = explain_pair(plan, channel, edge, viewer_count, plan.epoch, reports)
         # The route of a pair without viewers says nothing about the capacity that a viewer would find on it.
         if explanation.refusal is None and not (explanation.path and viewer_count):
             added_demand = create_first_viewers(demand, channel, [edge])
             async with self._estimate_lock:
                 estimated_plan = await estimate_plan(plan, demand, added_demand, self._settings)
-            explanation = explain_pair(estimated_plan, channel, edge, viewer_count, plan.epoch, has_publisher, report)
+            explanation = explain_pair(estimated_plan, channel, edge, viewer_count, plan.epoch, reports)
         return create_json_response(explanation)
 
     async def _handle_drain(self, request: web.Request) -> web.Response:

@@ -2,18 +2,18 @@
 
 import time
 from collections import deque
-from collections.abc import Callable, Set
-from typing import NamedTuple, TypeVar
+from collections.abc import Set
+from typing import NamedTuple
 
 from relaytree.controller.admin.health import DelayWindow
 from relaytree.controller.admin.names import format_name_list
+from relaytree.controller.admin.problems import Health, ProblemKind
 from relaytree.model.plan import Plan
 from relaytree.planning.bill import compute_bill
 from relaytree.planning.result import PlanStatistics
 
 _SAMPLE_COUNT = 300
 _LISTED_ROW_COUNT = 10
-_Key = TypeVar("_Key")
 
 
 class Sample(NamedTuple):
@@ -31,8 +31,7 @@ class History:
         self.faults: deque[tuple[float, str]] = deque(maxlen=_LISTED_ROW_COUNT)
         self._epoch, self._bill = 0, 0.0
         self._leader_name: str | None = None
-        self._lost_nodes: Set[int] = frozenset()
-        self._lost_trunks: Set[tuple[int, int]] = frozenset()
+        self._lost_names: Set[str] = frozenset()
 
     def record_sample(
         self,
@@ -45,8 +44,6 @@ class History:
         now_s, topology = time.time(), plan.topology
         if self.samples and leader_name != self._leader_name:
             self.faults.append((now_s, f"{leader_name or 'no planner'} leads"))
-        self._record_losses(now_s, self._lost_nodes, plan.lost_nodes, lambda node: topology.nodes[node].name)
-        self._record_losses(now_s, self._lost_trunks, plan.lost_trunks, topology.format_trunk)
         if plan.epoch != self._epoch:
             self._epoch, self._bill = plan.epoch, compute_bill(topology, plan.links).total
             if statistics is not None:
@@ -54,9 +51,14 @@ class History:
         delays_ms = delays.compute_percentile_ms(50), delays.compute_percentile_ms(99)
         self.samples.append(Sample(now_s, self._bill, lower_bound, *delays_ms))
         self._leader_name = leader_name
-        self._lost_nodes, self._lost_trunks = plan.lost_nodes, plan.lost_trunks
 
-    def _record_losses(self, now_s: float, old: Set[_Key], new: Set[_Key], get_name: Callable[[_Key], str]) -> None:
-        for label, keys in (("lost", new - old), ("back", old - new)):
-            if keys:
-                self.faults.append((now_s, f"{label}: {format_name_list(map(get_name, keys))}"))
+    def record_losses(self, health: Health) -> None:
+        """Record each new loss at its start time, which may precede this process, and each return."""
+        rows = health.get_rows(ProblemKind.LOST_NODES) | health.get_rows(ProblemKind.LOST_TRUNKS)
+        new_rows = [rows[name] for name in rows.keys() - self._lost_names]
+        for start_time in sorted({row.start_time for row in new_rows}):
+            names = (row.name for row in new_rows if row.start_time == start_time)
+            self.faults.append((start_time.timestamp(), f"lost: {format_name_list(names)}"))
+        if returned_names := self._lost_names - rows.keys():
+            self.faults.append((time.time(), f"back: {format_name_list(returned_names)}"))
+        self._lost_names = rows.keys()

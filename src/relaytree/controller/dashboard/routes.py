@@ -13,7 +13,7 @@ from aiohttp import web
 
 from relaytree.consensus.service import ReplicaService
 from relaytree.controller.admin.explanation import explain_pair
-from relaytree.controller.admin.health import SAMPLE_INTERVAL_S, HealthMonitor, find_published_channels
+from relaytree.controller.admin.health import SAMPLE_INTERVAL_S, HealthMonitor
 from relaytree.controller.admin.live_demand import get_live_demand
 from relaytree.controller.admin.names import find_channel, find_edge, list_edges
 from relaytree.controller.dashboard import view
@@ -61,7 +61,8 @@ class Dashboard:
 
     def _record_sample(self) -> None:
         saved = self._replica.saved
-        if saved.plan is not None:
+        if saved.plan is not None and self._service.get_status().role != "recovering":
+            self._history.record_losses(self._health_monitor.evaluate_health())
             leader_name, delays = self._service.get_status().leader_name, self._health_monitor.delays
             self._history.record_sample(saved.plan, saved.statistics, leader_name, delays, self._lower_bound)
 
@@ -124,7 +125,8 @@ class Dashboard:
         health, leader_name = self._health_monitor.evaluate_health(), self._service.get_status().leader_name
         unprotected_pair_count = statistics.unprotected_pair_count if statistics else 0
         status_panel = view.create_status_panel(traffic, self._history, leader_name, unprotected_pair_count, health)
-        panels = [view.create_state_panel(health), status_panel, *self._create_channel_panels(traffic, request.query)]
+        panels = [view.create_state_panel(health), status_panel, *view.create_drain_panels(traffic.plan)]
+        panels += self._create_channel_panels(traffic, request.query)
         panels += view.create_trend_panels(self._history)
         panels += [view.create_trunk_panel(traffic), *view.create_log_panels(traffic.plan, self._history)]
         return web.Response(text=render_template("panels.html", panels=panels), content_type="text/html")
@@ -143,9 +145,7 @@ class Dashboard:
         if edge is None:
             return [view.create_map(traffic, channel)]
         viewer_count = int(demand.viewer_counts[(demand.channels == channel) & (demand.edges == edge)].sum())
-        reports = self._replica.get_reports()
-        has_publisher = channel in find_published_channels(plan, reports)
-        explanation = explain_pair(plan, channel, edge, viewer_count, plan.epoch, has_publisher, reports.get(edge))
+        explanation = explain_pair(plan, channel, edge, viewer_count, plan.epoch, self._replica.get_reports())
         return [view.create_path_panel(explanation), view.create_map(traffic, channel)]
 
 

@@ -7,7 +7,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from relaytree.controller.admin.explanation import Explanation
-from relaytree.controller.admin.health import Health, ProblemKind
+from relaytree.controller.admin.problems import Health, ProblemKind, split_problems
 from relaytree.controller.dashboard.history import History
 from relaytree.controller.planner.report_table import DemandRows
 from relaytree.model.node_plan import NO_NODE, PRIMARY_SOURCE
@@ -72,27 +72,50 @@ class SiteTraffic:
 
 
 def create_state_panel(health: Health) -> Banner:
-    rows = [(f"{each.start_time:%Y-%m-%d %H:%M:%S}", each.message, each.viewer_count) for each in health.problems]
+    problems = split_problems(health.problems)
+    rows = [(f"{problem.start_time:%Y-%m-%d %H:%M:%S}", problem.message, problem.viewer_count) for problem in problems]
     return Banner(health.state, ["since, UTC", "problem", "viewers affected"], rows)
 
 
+def create_drain_panels(plan: Plan) -> list[Panel]:
+    """Return a panel if anything is drained. Its targets are written as the `undrain` command takes them."""
+    topology, directives = plan.topology, plan.directives
+    nodes = [topology.nodes[node] for node in directives.drained_nodes]
+    trunks = [
+        trunk
+        for trunk in directives.drained_trunks
+        if trunk < trunk[::-1] or trunk[::-1] not in directives.drained_trunks
+    ]
+    targets_by_kind = {
+        "sites": [f"site:{topology.sites[site].name}" for site in directives.drained_sites],
+        "nodes": [f"node:{node.name}" for node in nodes if node.site not in directives.drained_sites],
+        "trunks": [f"trunk:{topology.format_trunk(trunk)}" for trunk in trunks],
+    }
+    rows = [(kind, ", ".join(sorted(targets))) for kind, targets in targets_by_kind.items() if targets]
+    return [Table("Drained", ["kind", "targets"], rows, is_wide=True)] if rows else []
+
+
 def create_path_panel(explanation: Explanation) -> Table:
+    has_video = explanation.no_video_reason is None and explanation.viewer_count > 0
     if explanation.refusal is not None:
         summary = f"refused, {explanation.refusal.message}"
+    elif not has_video:
+        summary = f"no video, because {explanation.no_video_reason or 'it has no viewer'}"
+    elif explanation.late_delay_ms:
+        summary = f"late, {explanation.late_delay_ms} of {explanation.delay_bound_ms:g} ms"
     elif not explanation.path:
         summary = "no path is reserved"
     else:
         summary = (
             f"{explanation.viewer_count:,} viewers, {explanation.delay_ms:.0f} of {explanation.delay_bound_ms:g} ms"
         )
-    summary += "" if explanation.has_publisher else f"; no publisher at {explanation.origin}"
     rows = [
-        (plane, hop.source, hop.target, hop.delay_ms, hop.reserved_mbps)
+        (plane, hop.source, hop.target, hop.delay_ms if has_video else None, hop.reserved_mbps)
         for plane, path in (("primary", explanation.path), ("backup", explanation.backup_path))
         for hop in path
     ]
     title = f"Path of {explanation.channel} to {explanation.edge}: {summary}"
-    return Table(title, ["path", "source", "target", "delay, ms", "link, Mbit/s"], rows, is_wide=True)
+    return Table(title, ["path", "source", "target", "predicted delay, ms", "link, Mbit/s"], rows, is_wide=True)
 
 
 def create_status_panel(
@@ -161,7 +184,7 @@ def create_log_panels(plan: Plan, history: History) -> list[Panel]:
         (_format_time(time_s), epoch, ", ".join(statistics.causes), statistics.moved_branch_count)
         for time_s, epoch, statistics in reversed(history.epochs)
     ]
-    faults = [(_format_time(time_s), text) for time_s, text in reversed(history.faults)]
+    faults = [(_format_time(time_s), text) for time_s, text in sorted(history.faults, reverse=True)]
     refusals = [
         (topology.channels[row[1]].name, topology.nodes[row[0]].name, describe_refusal(topology, *row).message)
         for row in plan.refusals[:_LISTED_ROW_COUNT].tolist()

@@ -6,6 +6,7 @@ from typing import Any
 
 from aiohttp import web
 
+from relaytree import __version__
 from relaytree.consensus.tunnel import TUNNEL_PROTOCOL, serve_tunnel
 from relaytree.controller.frontend.service import Frontend
 from relaytree.controller.lifecycle import run_until_terminated
@@ -54,6 +55,7 @@ async def serve_frontend(options: ProcessOptions) -> None:
                 "epoch_hash": builder and builder.epoch_hash,
                 "has_leader": frontend.has_leader,
                 "node_count": len(frontend.distributor.sessions),
+                "version": __version__,
                 "planners": [link.name for link in frontend.links if link.connection is not None],
             }
         )

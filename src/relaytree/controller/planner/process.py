@@ -8,10 +8,12 @@ from pathlib import Path
 import msgspec
 from aiohttp import web
 
+from relaytree import __version__
 from relaytree.consensus.service import ReplicaService
 from relaytree.consensus.timing import DISK_STALL_TIMEOUT_S
 from relaytree.controller.admin.billed_log import BilledLog
-from relaytree.controller.admin.health import HealthMonitor, ProblemKind
+from relaytree.controller.admin.health import HealthMonitor
+from relaytree.controller.admin.problems import ProblemKind
 from relaytree.controller.admin.routes import AdminApi
 from relaytree.controller.dashboard.routes import Dashboard
 from relaytree.controller.planner.credential_file import CredentialFile
@@ -72,7 +74,7 @@ async def serve_planner(
         )
         http_server = HttpServer(authorizer, lambda: _get_unready_reason(replica, service))
         _add_routes(http_server, replica, service)
-        health_monitor = HealthMonitor(options.name, config, replica, service)
+        health_monitor = HealthMonitor(options.name, config, replica, service, billed_log.problems)
         admin_api = AdminApi(config, settings, replica, billed_log, service, health_monitor)
         admin_api.credential_file = credential_file
         admin_api.add_routes(http_server)
@@ -130,6 +132,7 @@ def _add_routes(http_server: HttpServer, replica: PlannerReplica, service: Repli
     async def get_status(_request: web.Request) -> web.Response:
         status = service.get_status()
         body = msgspec.structs.asdict(status) | {
+            "version": __version__,
             "frontends": sorted(replica.frontends),
             "connected_node_count": replica.router.connected_node_count,
             "is_worker_ready": replica.planning.is_worker_ready,

@@ -1,0 +1,160 @@
+"""The checks that find problems in the saved plan and the nodes' reports.
+
+A new kind of problem requires a member of `ProblemKind` and one `yield` here.
+"""
+
+from collections import Counter
+from collections.abc import Iterable, Iterator, Mapping
+from dataclasses import dataclass
+from functools import cached_property
+
+import numpy as np
+
+from relaytree.controller.admin.drains import find_closed_channels
+from relaytree.controller.admin.names import format_name_list, list_edges
+from relaytree.controller.admin.problems import Finding, ProblemKind, State
+from relaytree.model.plan import Plan
+from relaytree.model.reports import NodeReport
+from relaytree.planning.tables.saved_state import decode_state
+from relaytree.planning.topology_transition import compute_target_topology, list_exceeded_resources
+
+Pair = tuple[int, int]  # (channel, edge)
+
+
+def find_published_channels(plan: Plan, reports: Mapping[int, NodeReport]) -> set[int]:
+    """Return the channels whose active origin is in service and has a publisher."""
+    return {
+        channel
+        for node in reports.keys() - plan.lost_nodes
+        for channel in reports[node].published_channels
+        if channel < len(plan.topology.channels) and plan.get_active_origin(channel) == node
+    } - find_closed_channels(plan)
+
+
+@dataclass(frozen=True)
+class Observations:
+    plan: Plan
+    reports: Mapping[int, NodeReport]  # Of the nodes that are neither lost nor removed.
+    audiences: Mapping[int, int]  # The viewers of each watched channel.
+    lost_edge_audiences: Mapping[int, int]  # By lost edge of which the planner has a report.
+    refused_audiences: Mapping[int, int]  # By channel: its viewers at the edges where the plan refuses it.
+    late_audiences: Mapping[Pair, int]
+    unserved_audiences: Mapping[Pair, int]  # Of the planned pairs that stay without a working parent.
+
+    @cached_property
+    def channel_names(self) -> dict[int, str]:
+        """A report may be of an epoch with other channels, so its indexes must be looked up here."""
+        channels = enumerate(self.plan.topology.channels)
+        return {index: channel.name for index, channel in channels if not channel.is_removed}
+
+    @cached_property
+    def refused_edge_counts(self) -> dict[int, int]:
+        counts = enumerate(np.bincount(self.plan.refusals["channel"]).tolist())
+        return {channel: count for channel, count in counts if count and channel in self.channel_names}
+
+    def get_node_name(self, node: int) -> str:
+        return self.plan.topology.nodes[node].name
+
+
+def find_problems(observations: Observations) -> Iterator[Finding]:
+    for check in (_check_plan, _check_sites, _check_nodes, _check_publishers, _check_pairs):
+        yield from check(observations)
+
+
+def _check_plan(observations: Observations) -> Iterator[Finding]:
+    plan, topology, origin_audiences = observations.plan, observations.plan.topology, Counter[int]()
+    for channel, viewer_count in observations.audiences.items():
+        origin_audiences[plan.get_active_origin(channel)] += viewer_count
+    for index in plan.lost_nodes:
+        if (node := topology.nodes[index]).is_removed:
+            continue
+        if node.role == "origin":
+            state = State.IMPAIRED if origin_audiences[index] else State.DEGRADED
+            yield Finding(ProblemKind.LOST_NODES, node.name, origin_audiences[index], "origin", state)
+        else:
+            yield Finding(ProblemKind.LOST_NODES, node.name, observations.lost_edge_audiences.get(index))
+    for trunk in plan.lost_trunks:
+        yield Finding(ProblemKind.LOST_TRUNKS, topology.format_trunk(trunk))
+    for resource_kind, source, target, _ in decode_state(plan.planner_state).slow_resources:
+        name = topology.format_trunk((source, target)) if resource_kind == "trunk" else topology.nodes[source].name
+        yield Finding(ProblemKind.SLOW_RESOURCES, name)
+    if plan.directives.capacity_change is not None:
+        for name in list_exceeded_resources(compute_target_topology(plan), plan.links):
+            yield Finding(ProblemKind.UNRELEASED_CAPACITY, name)
+
+
+def _check_sites(observations: Observations) -> Iterator[Finding]:
+    plan, audiences = observations.plan, observations.lost_edge_audiences
+    edges_by_site: dict[str, set[int]] = {}
+    for edge in list_edges(plan.topology):
+        edges_by_site.setdefault(plan.topology.sites[plan.topology.nodes[edge].site].name, set()).add(edge)
+    for name, edges in edges_by_site.items():
+        if edges <= plan.lost_nodes:
+            viewer_count = sum(audiences[edge] for edge in edges) if edges <= audiences.keys() else None
+            yield Finding(ProblemKind.LOST_SITES, name, viewer_count)
+        elif edges - plan.lost_nodes <= plan.directives.drained_nodes:
+            yield Finding(ProblemKind.DRAINED_SITES, name)
+
+
+def _check_nodes(observations: Observations) -> Iterator[Finding]:
+    for node, report in observations.reports.items():
+        name = observations.get_node_name(node)
+        if report.has_expired_certificate:
+            yield Finding(ProblemKind.EXPIRED_CERTIFICATES, name)
+        if report.is_unreachable_by_viewers:
+            yield Finding(ProblemKind.UNREACHABLE_EDGES, name)
+        if report.is_overloaded:
+            yield Finding(ProblemKind.OVERLOADED_NODES, name)
+        if report.viewer_shortage and report.viewer_shortage.has_refused_request:
+            yield Finding(ProblemKind.FULL_EDGES, name)
+        elif reasons := [
+            reason
+            for channel, reason in report.refused_requests
+            # Other kinds show these with their causes.
+            if reason != "no_publisher" and channel not in observations.refused_edge_counts
+        ]:
+            yield Finding(ProblemKind.REFUSED_REQUESTS, name, detail=format_name_list(reasons))
+
+
+def _check_publishers(observations: Observations) -> Iterator[Finding]:
+    plan, reports, audiences = observations.plan, observations.reports, observations.audiences
+    published_channels = find_published_channels(plan, reports)
+    requested_channels = {channel for report in reports.values() for channel, _ in report.refused_requests}
+    stalled_channels = {
+        channel
+        for node, report in reports.items()
+        for channel in report.interrupted_channels
+        if channel in observations.channel_names and plan.get_active_origin(channel) == node
+    }
+    for channel in (audiences.keys() | requested_channels) & observations.channel_names.keys():
+        if channel not in published_channels:
+            yield Finding(ProblemKind.NO_PUBLISHER, observations.channel_names[channel], audiences.get(channel))
+        elif channel in stalled_channels:
+            yield Finding(ProblemKind.STALLED_PUBLISHERS, observations.channel_names[channel], audiences.get(channel))
+
+
+def _check_pairs(observations: Observations) -> Iterator[Finding]:
+    names, reports = observations.channel_names, observations.reports
+
+    def group_edges(pairs: Iterable[Pair]) -> Iterator[tuple[int, list[int], str]]:
+        edges_by_channel: dict[int, list[int]] = {}
+        for channel, edge in pairs:
+            if channel in names and edge in reports:
+                edges_by_channel.setdefault(channel, []).append(edge)
+        for channel, edges in edges_by_channel.items():
+            yield channel, edges, f"at {format_name_list(map(observations.get_node_name, edges))}"
+
+    for channel, edge_count in observations.refused_edge_counts.items():
+        detail = f"at {edge_count} edge{'s' * (edge_count > 1)}"
+        yield Finding(ProblemKind.REFUSED_PAIRS, names[channel], observations.refused_audiences.get(channel), detail)
+    for channel, edges, location in group_edges(observations.unserved_audiences):
+        viewer_count = sum(observations.unserved_audiences[channel, edge] for edge in edges)
+        yield Finding(ProblemKind.UNSERVED_PAIRS, names[channel], viewer_count, location)
+    for channel, edges, location in group_edges(list_late_pairs(reports)):
+        viewer_count = sum(observations.late_audiences.get((channel, edge), 0) for edge in edges)
+        delay_ms = max(reports[edge].late_delays_ms[channel] for edge in edges)
+        yield Finding(ProblemKind.DELAY, names[channel], viewer_count or None, f"{delay_ms} ms {location}")
+
+
+def list_late_pairs(reports: Mapping[int, NodeReport]) -> list[Pair]:
+    return [(channel, edge) for edge, report in reports.items() for channel in report.late_delays_ms]

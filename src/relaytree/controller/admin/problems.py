@@ -1,0 +1,196 @@
+"""The table of current problems, from which the cluster's overall state follows.
+
+A row is one kind of problem at one name, with its start time and its affected viewers. The leader saves the table in
+the epoch log whenever a row starts or ends, so start times survive restarts and changes of leader.
+"""
+
+import zlib
+from collections.abc import Iterable, Set
+from datetime import UTC, datetime
+from enum import StrEnum
+from typing import NamedTuple
+
+import msgspec
+
+from relaytree.controller.admin.names import format_name_list
+
+
+class State(StrEnum):
+    """In ascending order of severity."""
+
+    HEALTHY = "healthy"
+    DEGRADED = "degraded"  # Redundancy is lost.
+    IMPAIRED = "impaired"  # Viewers have late video or none.
+    UNKNOWN = "unknown"  # This planner's figures are outdated.
+
+
+class ProblemKind(StrEnum):
+    """Causes precede their effects, and problems of equal severity are listed in this order."""
+
+    state: State
+    description: str
+    retention_s: float  # A row stays for this long after its last finding.
+
+    def __new__(
+        cls, value: str, state: State = State.DEGRADED, description: str = "", retention_s: float = 0.0
+    ) -> "ProblemKind":
+        kind = str.__new__(cls, value)
+        kind._value_, kind.state, kind.description, kind.retention_s = value, state, description, retention_s
+        return kind
+
+    NO_LEADER = "no_leader", State.UNKNOWN, "no contact with a leader, so all figures are outdated"
+    NO_NODES = "no_nodes", State.UNKNOWN, "no node is connected"
+    LOST_SITES = "lost_sites", State.IMPAIRED, "metros without a working edge"
+    LOST_NODES = "lost_nodes", State.DEGRADED, "nodes lost"
+    LOST_TRUNKS = "lost_trunks", State.DEGRADED, "trunks lost"
+    NO_PUBLISHER = "no_publisher", State.IMPAIRED, "watched channels without a publisher"
+    STALLED_PUBLISHERS = "stalled_publishers", State.IMPAIRED, "watched channels whose publisher stalls"
+    # A refused viewer leaves, and the plan drops its pair until the retry.
+    REFUSED_PAIRS = "refused_pairs", State.IMPAIRED, "channels that the plan refuses", 5.0
+    UNSERVED_PAIRS = "unserved_pairs", State.IMPAIRED, "channels planned but without video"
+    DELAY = "delay", State.IMPAIRED, "channels later than their delay bound"
+    OVERLOADED_NODES = "overloaded_nodes", State.IMPAIRED, "nodes overloaded"
+    FULL_EDGES = "full_edges", State.IMPAIRED, "full edges refuse viewers"
+    REFUSED_REQUESTS = "refused_requests", State.IMPAIRED, "edges refuse viewers"
+    UNREACHABLE_EDGES = "unreachable_edges", State.IMPAIRED, "edges at whose http_url no redirected viewer arrives"
+    DRAINED_SITES = "drained_sites", State.DEGRADED, "metros whose working edges are all drained"
+    PARTITIONED_NODES = "partitioned_nodes", State.DEGRADED, "edges separated from their site"
+    DISCONNECTED_NODES = "disconnected_nodes", State.DEGRADED, "nodes not connected"
+    SLOW_RESOURCES = "slow_resources", State.DEGRADED, "avoided as slow"
+    REPLICA_DOWN = "replica_down", State.DEGRADED, "planners unreachable, recovering or with a stalled disk"
+    FRONTEND_DOWN = "frontend_down", State.DEGRADED, "frontends not connected"
+    UNRELEASED_CAPACITY = "unreleased_capacity", State.DEGRADED, "reserved above the applied capacity"
+    EXPIRED_CERTIFICATES = "expired_certificates", State.DEGRADED, "certificates expired, so new connections fail"
+
+
+_Key = tuple[str, str]  # The kind and the name. A saved kind may be unknown to this release.
+_get_severity = list(State).index
+
+
+class Finding(NamedTuple):
+    """One observation of a problem."""
+
+    kind: ProblemKind
+    name: str  # Of a process, site, trunk or channel.
+    viewer_count: int | None = None  # None: unknown.
+    detail: str = ""
+    state: State | None = None  # None: that of `kind`.
+
+
+class ProblemRow(msgspec.Struct, frozen=True):
+    name: str
+    state: State
+    start_time: datetime
+    viewer_count: int | None
+    detail: str
+
+
+class Problem(msgspec.Struct, frozen=True):
+    """Rows of one kind, with their worst state, earliest start and total of viewers."""
+
+    kind: ProblemKind
+    state: State
+    start_time: datetime
+    viewer_count: int | None
+    message: str
+    names: list[str]  # `message` has the first few.
+    rows: list[ProblemRow]
+
+
+class Health(msgspec.Struct, frozen=True):
+    state: State
+    problems: list[Problem]  # One for each kind, the most severe first.
+
+    def get_rows(self, kind: ProblemKind) -> dict[str, ProblemRow]:
+        return {row.name: row for problem in self.problems if problem.kind is kind for row in problem.rows}
+
+
+class _SavedRow(NamedTuple):
+    kind: str
+    name: str
+    start_time_s: int  # Unix time.
+    viewer_count: int | None
+
+
+class _ActiveRow(NamedTuple):
+    finding: Finding
+    start_time_s: int  # The Unix time at which this process first found it.
+    expiry_time_s: float  # Monotonic.
+
+
+class ProblemTable:
+    def __init__(self) -> None:
+        self.saved_data = b""  # The latest argument of `load_saved_rows`.
+        self._rows: dict[_Key, _ActiveRow] = {}
+        self._ended_keys: Set[_Key] = frozenset()  # In the latest update.
+        self._saved_keys: Set[_Key] = frozenset()
+        self._inherited_rows: dict[_Key, _SavedRow] = {}  # The saved rows that are not known to have ended.
+
+    def update_rows(self, findings: Iterable[Finding], now_s: float, unix_time_s: float) -> None:
+        """`findings` are all that hold at the monotonic time `now_s`."""
+        rows = {key: row for key, row in self._rows.items() if now_s < row.expiry_time_s}
+        for finding in findings:
+            key = finding.kind, finding.name
+            start_time_s = self._rows[key].start_time_s if key in self._rows else int(unix_time_s)
+            rows[key] = _ActiveRow(finding, start_time_s, now_s + finding.kind.retention_s)
+        self._rows, self._ended_keys = rows, self._rows.keys() - rows.keys()
+
+    def end_absent_rows(self, is_detection_complete: bool) -> None:
+        """On the leader: end the saved rows whose findings have ceased, and finally those that never had one."""
+        for key in self._inherited_rows.keys() - self._rows.keys() if is_detection_complete else self._ended_keys:
+            self._inherited_rows.pop(key, None)
+
+    def has_unsaved_changes(self) -> bool:
+        return self._rows.keys() | self._inherited_rows.keys() != self._saved_keys
+
+    def encode_rows(self) -> bytes:
+        rows = self._inherited_rows | {key: self._merge_inherited_row(key) for key in self._rows}
+        return zlib.compress(msgspec.msgpack.encode(list(rows.values())), 1)
+
+    def load_saved_rows(self, data: bytes) -> None:
+        """`data` is from `encode_rows`, or empty in the log of an earlier release."""
+        rows = msgspec.msgpack.decode(zlib.decompress(data), type=list[_SavedRow]) if data else []
+        self._inherited_rows = {(row.kind, row.name): row for row in rows}
+        self.saved_data, self._saved_keys = data, frozenset(self._inherited_rows)
+
+    def get_health(self) -> Health:
+        rows_by_kind: dict[ProblemKind, list[ProblemRow]] = {kind: [] for kind in ProblemKind}
+        for key, (finding, _, _) in self._rows.items():
+            _, name, start_time_s, viewer_count = self._merge_inherited_row(key)
+            state, start_time = finding.state or finding.kind.state, datetime.fromtimestamp(start_time_s, UTC)
+            rows_by_kind[finding.kind].append(ProblemRow(name, state, start_time, viewer_count, finding.detail))
+        problems = _sort_problems(_create_problem(kind, rows) for kind, rows in rows_by_kind.items() if rows)
+        return Health(problems[0].state if problems else State.HEALTHY, problems)
+
+    def _merge_inherited_row(self, key: _Key) -> _SavedRow:
+        finding, start_time_s, _ = self._rows[key]
+        row = self._inherited_rows.get(key) or _SavedRow(*key, start_time_s, None)
+        return row if finding.viewer_count is None else row._replace(viewer_count=finding.viewer_count)
+
+
+def split_problems(problems: Iterable[Problem]) -> list[Problem]:
+    """Return `problems` in parts whose names have one state and one start time, for the lines of a table."""
+    groups: dict[tuple[ProblemKind, State, datetime], list[ProblemRow]] = {}
+    for problem in problems:
+        for row in sorted(problem.rows, key=lambda row: row.start_time):
+            groups.setdefault((problem.kind, row.state, row.start_time), []).append(row)
+    return _sort_problems(_create_problem(kind, rows) for (kind, _, _), rows in groups.items())
+
+
+def _sort_problems(problems: Iterable[Problem]) -> list[Problem]:
+    return sorted(problems, key=lambda problem: -_get_severity(problem.state))
+
+
+def _create_problem(kind: ProblemKind, rows: list[ProblemRow]) -> Problem:
+    rows = sorted(rows, key=lambda row: row.name)
+    viewer_counts = [row.viewer_count for row in rows if row.viewer_count is not None]
+    labels = (f"{row.name} ({row.detail})" if row.detail else row.name for row in rows)
+    return Problem(
+        kind=kind,
+        state=max((row.state for row in rows), key=_get_severity),
+        start_time=min(row.start_time for row in rows),
+        viewer_count=sum(viewer_counts) if viewer_counts else None,
+        message=f"{kind.description}: {format_name_list(labels)}",
+        names=[row.name for row in rows],
+        rows=rows,
+    )
