@@ -44,8 +44,8 @@ class Flood(NamedTuple):
 
 
 def list_floods(publish_token: str) -> dict[str, Flood]:
-    header = RECORD_HEADER.pack(RecordKind.FRAME, 1, 2 << 20, 0, 0)
-    publication = UPLOAD % publish_token.encode() + b"%x\r\n%b\r\n" % (len(header), header) + SMALL_CHUNKS
+    header = RECORD_HEADER.pack(RecordKind.FRAME, 1, 4 << 20, 0, 0)
+    publication = UPLOAD % publish_token.encode() + b"%x\r\n%b\r\n" % (len(header), header) + 4 * SMALL_CHUNKS
     headers = b"GET /healthz HTTP/1.1\r\n" + b"".join(b"X-%d: %b\r\n" % (index, b"a" * 8000) for index in range(3))
     floods = {"publisher-chunks": Flood("origin", True, 1, publication)}
     for name in ("origin", "edge"):

@@ -35,7 +35,7 @@ def encode_chunks(resource: str) -> list[bytes]:
     clip = subprocess.run(["ffmpeg", *inputs.split(), *encoders.split(), "-"], check=True, capture_output=True).stdout
     bodies = [
         payload if resource == "stream.ts" else encode_record(RecordKind.FRAME, payload, is_keyframe)
-        for payload, is_keyframe, _ in TransportStreamSegmenter().parse_chunk(clip)
+        for payload, is_keyframe, *_ in TransportStreamSegmenter().parse_chunk(clip)
     ]
     return [b"%x\r\n%b\r\n" % (len(body), body) for body in bodies]
 
