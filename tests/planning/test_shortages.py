@@ -116,7 +116,7 @@ def test_join_that_has_moved_to_its_primary_parent_displaces_no_older_stream(cap
 
 @pytest.mark.parametrize(
     ("capacity_kbps", "interval_s"),
-    [(10_000, 0.3), (9000, 0.5), (9000, 1.0), pytest.param(11_000, 0.2, marks=pytest.mark.xfail(reason="K2"))],
+    [(10_000, 0.3), (9000, 0.5), (9000, 1.0), (11_000, 0.2)],
 )
 def test_joins_above_the_real_capacity_are_refused_before_they_start(capacity_kbps, interval_s):
     cluster = exceed_capacity(capacity_kbps, interval_s)
@@ -167,7 +167,7 @@ def test_join_far_below_the_real_capacity_has_no_trial(delay_ms):
 
 @pytest.mark.parametrize(
     ("delay_ms", "jitter_ms"),
-    [(60, 30), (100, 50), (250, 50), pytest.param(250, 125, marks=pytest.mark.xfail(reason="X8"))],
+    [(60, 30), (100, 50), (250, 50), (250, 125)],
 )
 def test_jitter_refuses_no_join_far_below_the_real_capacity(delay_ms, jitter_ms):
     for seed in range(4):
@@ -181,9 +181,8 @@ def test_jitter_refuses_no_join_far_below_the_real_capacity(delay_ms, jitter_ms)
         assert sinks[0].frame_count > 0, (seed, sinks[0].refusal)
 
 
-@pytest.mark.parametrize("max_ended_count", [4, pytest.param(0, marks=pytest.mark.xfail(reason="CG2"))])
-def test_join_above_the_real_capacity_has_a_trial_despite_jitter(max_ended_count):
-    """Without a trial, each of the six seeds admits one excess join and ends it."""
+def test_join_above_the_real_capacity_is_refused_despite_jitter():
+    """Without an admission probe, each of the six seeds admits one excess join and ends it."""
     ended_count = 0
     for seed in range(6):
         cluster = start_cluster([1], create_chain(1, 60), channel_count=8, seed=seed, bitrate_kbps=2000)
@@ -193,7 +192,7 @@ def test_join_above_the_real_capacity_has_a_trial_despite_jitter(max_ended_count
             cluster.add_viewers(channel, 1, delay_s=0 if channel < 2 else 6 + channel)
         cluster.network.run_for(16.0)
         ended_count += count_ended_streams(cluster)
-    assert ended_count <= max_ended_count
+    assert ended_count == 0
 
 
 def test_throttled_relay_ends_no_stream_that_has_another_path():

@@ -74,10 +74,15 @@ MAX_ADMISSION_LAG_S = CHECK_INTERVAL_S
 MAX_LAG_S = 0.06 * RECOVERY_BOUND_S
 # A lag shows a queue once a second heartbeat has confirmed it.
 MIN_QUEUE_DURATION_S = 1.25 * HEARTBEAT_INTERVAL_S
+MIN_QUEUE_LAG_S = 0.3 * MAX_ADMISSION_LAG_S
+# A queue lowers the capacity for admission once it has grown for this long.
+EVIDENCE_DURATION_S = RECOVERY_BOUND_S / 5
 # Load above a measured capacity must cause no queue for this long before a stream depends on it. A subscription that
-# is added to such load needs only the second duration.
-TRIAL_DURATION_S = 0.4 * RECOVERY_BOUND_S
-MIN_TRIAL_DURATION_S = TRIAL_DURATION_S / 2
+# is added to such load, or is only doubtful, needs the second duration.
+ADMISSION_PROBE_DURATION_S = 0.4 * RECOVERY_BOUND_S
+MIN_ADMISSION_PROBE_DURATION_S = ADMISSION_PROBE_DURATION_S / 2
+# A doubtful join is admitted this long after its request, unless there is evidence against it.
+ADMISSION_PROBE_TIMEOUT_S = ADMISSION_TIMEOUT_S - SUSPICION_TIMEOUT_S
 # From the detection of a slowdown to the repair on the route of the next epoch.
 REROUTING_DURATION_S = 0.4 * RECOVERY_BOUND_S
 # How long a node avoids a link that it has left, and applies a measured capacity to joins.
@@ -88,10 +93,10 @@ assert SUSPICION_TIMEOUT_S + MAX_SUSPICION_EXTENSION_S < PARENT_TIMEOUT_S
 # A repair can ask the second parent, and still get the frames, if the first does not answer.
 assert PARENT_TIMEOUT_S < REPAIR_DURATION_S < GAP_TIMEOUT_S < STALL_TIMEOUT_S < REPLAY_DURATION_S
 # A move can request what its previous parent did not deliver.
-assert OVERLAP_DURATION_S <= TRIAL_DURATION_S < REPAIR_DURATION_S
+assert OVERLAP_DURATION_S <= ADMISSION_PROBE_DURATION_S < REPAIR_DURATION_S
 # After a heal, a connection attempt that is under way times out and the next one succeeds.
 assert PARENT_TIMEOUT_S + MAX_RETRY_DELAY_S < STALL_TIMEOUT_S
-# After an overload, a request waits for one retry and for its trial.
-assert MAX_RETRY_DELAY_S + TRIAL_DURATION_S < ADMISSION_TIMEOUT_S
+# After an overload, a request waits for one retry and for its admission probe.
+assert MAX_RETRY_DELAY_S + ADMISSION_PROBE_DURATION_S < ADMISSION_TIMEOUT_S
 # A lagging link is left before it seems silent.
 assert MAX_ADMISSION_LAG_S < MAX_LAG_S < SUSPICION_TIMEOUT_S

@@ -63,7 +63,7 @@ def create_report(node: NodeState, is_snapshot: bool) -> NodeReport:
     report.short_sources = tuple(
         link.source
         for link in node.incoming_links.values()
-        if link.capacity.is_full(0, now_s) or link.saturation.is_nearly_full(now_s)
+        if link.capacity.is_full(0, now_s) or link.capacity.is_near_measured_capacity(now_s)
     )
     if now_s < overload.stall_end_s + HEARTBEAT_INTERVAL_S:
         report.short_sources += (node.plan.index,)

@@ -38,7 +38,7 @@ from relaytree.node.links.floors import FloorMonitor
 from relaytree.node.links.operations import LinkManager
 from relaytree.node.links.shaper import Clock
 from relaytree.node.links.wire import PathState
-from relaytree.node.recovery import missing_frames, spare_rates, trials
+from relaytree.node.recovery import admission_probes, missing_frames, spare_rates
 from relaytree.node.recovery.ranges import OPEN_END, FrameRange
 from relaytree.node.recovery.shedding import LoadShedder
 from relaytree.node.timing import (
@@ -225,8 +225,8 @@ class ForwardingCore:
         if channel is None:
             return overload.get_recent_refusal(now_s)
         state = self.state.channels[channel]
-        if state.active is not None and state.active.is_join_on_trial(now_s):
-            return trials.describe_trial(self.state)
+        if state.admission_state:
+            return admission_probes.describe_probe(self.state)
         return state.overload or revocation.check_path_delay(self.state, state)
 
     def get_present_overload(self) -> Refusal | None:

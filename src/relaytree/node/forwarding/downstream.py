@@ -29,7 +29,7 @@ from relaytree.node.links.wire import (
     Subscribe,
     UpdateDemand,
 )
-from relaytree.node.recovery import clock_steps, missing_frames, paced_subscriptions, replays
+from relaytree.node.recovery import admission_probes, clock_steps, missing_frames, paced_subscriptions, replays
 from relaytree.node.recovery.expiry_history import encode_history
 from relaytree.node.recovery.ranges import OPEN_END, decode_range
 from relaytree.node.timing import (
@@ -231,8 +231,8 @@ class DownstreamManager:
         downstream.next_sequence, downstream.has_takeover = request.next_sequence, request.has_takeover
         if kind is RequestKind.REPAIR:
             downstream.repair_time_s = node.clock()
-        elif kind is RequestKind.JOIN and node.overload.egress.is_valid(node.clock()):
-            downstream.trial_end_s = node.overload.egress.add_load(load[0], node.clock())
+        elif isinstance(request, Subscribe) and kind is RequestKind.JOIN:
+            admission_probes.add_downstream(node, downstream, request.is_admission_probe, node.clock())
         if follows_shed_repair:
             downstream.follows_shed_repair, downstream.repair_time_s = True, node.clock()
         link.load, link.downstreams[channel.index] = total_load, downstream
@@ -247,8 +247,7 @@ class DownstreamManager:
             return overload.get_refusal(now_s)
         if kind is RequestKind.MOVE and now_s < overload.ingress_limit_time_s + AVOIDANCE_DURATION_S:
             return overload.describe_ingress_shortage()
-        egress = overload.egress
-        if kind is RequestKind.JOIN and egress.is_valid(now_s) and not egress.can_admit_load(rate_kbps, now_s):
+        if kind is RequestKind.JOIN and not overload.egress.can_add_load(rate_kbps, now_s):
             return overload.describe_egress_shortage(rate_kbps)
         return None
 
@@ -390,12 +389,9 @@ class DownstreamManager:
         backlog = [buffer[sequence] for sequence in range(state.last_sequence + 1, buffer.last_sequence + 1)]
         paced_subscriptions.start_pacing(node, downstream, backlog, downstream.has_takeover)
         fields = downstream.subscription_id, state, keyframe_sequence, buffer.replay_limit, delay_ms
-        now_s, trial_end_s = node.clock(), downstream.trial_end_s
-        if channel.active is not None and channel.active.is_join_on_trial(now_s):
-            trial_end_s = max(trial_end_s, channel.active.trial_end_s)
-        trial_ms = int(1000 * min(max(0.0, trial_end_s - now_s), RECOVERY_BOUND_S))
+        now_s, admission_state = node.clock(), admission_probes.record_downstream_grant(node, downstream)
         slowness = channel.is_path_slow(now_s), channel.excess_delay_ms
-        grant = Grant(channel.index, *fields, trial_ms, *slowness, buffer.find_retained_range())
+        grant = Grant(channel.index, *fields, admission_state, *slowness, buffer.find_retained_range())
         if not downstream.requested_ranges:  # Otherwise a repair's replay requires the link's tokens.
             grant.expiry_ages = encode_history(buffer.select_expiry_history(), now_s)
         node.send_to_child(link, grant)

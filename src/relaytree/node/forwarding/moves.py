@@ -76,7 +76,7 @@ def decide_move(node: NodeState, upstream: Upstream, now_s: float) -> Decision:
     if old is None or not old.is_healthy:
         return Decision.COMPLETE
     has_kept_up = _check_progress(upstream, old, now_s)
-    if now_s < upstream.trial_end_s:
+    if now_s < upstream.admission_time_s:
         return Decision.ABANDON if capacity.is_short or capacity.is_lagging else Decision.WAIT
     lead_count = upstream.last_sequence - channel.buffer.last_sequence
     lead_s = (lead_count - 1) / node.plan.directory.channels[channel.index].fps

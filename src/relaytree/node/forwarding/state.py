@@ -16,16 +16,17 @@ from relaytree.model.refusal import Refusal
 from relaytree.model.sizing import Load
 from relaytree.node.forwarding.channel_table import ChannelTable
 from relaytree.node.interface import Buffer, ChannelListener, NodeCounters
+from relaytree.node.links.bottleneck import BottleneckDetector
 from relaytree.node.links.capacity import CapacityEstimator
 from relaytree.node.links.excess_delay import ExcessDelayMeter
 from relaytree.node.links.fragments import FragmentAssembler, PartialFrame
 from relaytree.node.links.heartbeats import HeartbeatTimer
 from relaytree.node.links.lag import LagMeter
 from relaytree.node.links.parser import MessageParser
-from relaytree.node.links.saturation import SaturationMeter
 from relaytree.node.links.shaper import Clock, Connection, Shaper
 from relaytree.node.links.wire import (
     MAX_VIEWER_COUNT,
+    AdmissionState,
     ChildMessage,
     Grant,
     Heartbeat,
@@ -56,6 +57,7 @@ from relaytree.node.timing import (
 )
 
 NO_RATE_REQUEST: RateRequest = (0, 0, 0)
+LINK_CAPACITY_RETENTION_S = 600.0  # Of a measured capacity that nothing confirms or refutes.
 ROUND_TRIP_SAMPLE_COUNT = 3
 MIN_UNPLANNED_DELAY_MS = 60.0  # Above the least excess that the planner allows for.
 
@@ -106,8 +108,8 @@ class IncomingLink:
     move_window_kbps: float = 0.0  # The load that moves may still add at `move_window_time_s`.
     move_window_time_s: float = -math.inf
     lag: LagMeter = field(default_factory=LagMeter)
-    capacity: CapacityEstimator = field(default_factory=CapacityEstimator)
-    saturation: SaturationMeter = field(default_factory=SaturationMeter)
+    capacity: CapacityEstimator = field(default_factory=lambda: CapacityEstimator(LINK_CAPACITY_RETENTION_S))
+    bottleneck: BottleneckDetector = field(default_factory=BottleneckDetector)
     delay: ExcessDelayMeter = field(default_factory=ExcessDelayMeter)
     is_source_slow: bool = False
     short_trunk_times_s: dict[int, float] = field(default_factory=dict)  # By site: when the source last reported it.
@@ -148,6 +150,7 @@ class IncomingLink:
         self.delay.reset_connection()
         self.round_trips_ms.clear()
         self.capacity.clear_samples()
+        self.bottleneck = BottleneckDetector()
 
 
 @dataclass(slots=True, eq=False)
@@ -240,7 +243,9 @@ class Upstream:
     standby: Standby | None = None  # In `Phase.STANDBY`.
     grant_sequence: int = 0  # The parent sends the frames above this one as live frames.
     overlap_sequence: int = 0  # The first frame that the previous parent had not sent at the grant.
-    trial_end_s: float = -math.inf  # Until this time no stream may depend on it, because its path may be overloaded.
+    admission_time_s: float = -math.inf  # The earliest end of its admission probe.
+    own_admission_state: AdmissionState = AdmissionState.ADMITTED  # Only a join has another.
+    parent_admission_state: AdmissionState = AdmissionState.ADMITTED
     is_leaving: bool = False  # It counts as failed while the node asks its other parent, but still delivers frames.
     last_sequence: int = 0  # Not updated by the hot path.
     watermark: int = 0  # Not updated by the hot path, which raises the channel's watermark directly.
@@ -266,8 +271,9 @@ class Upstream:
     def is_repair(self) -> bool:
         return self.kind is RequestKind.REPAIR
 
-    def is_join_on_trial(self, now_s: float) -> bool:
-        return self.kind is RequestKind.JOIN and now_s < self.trial_end_s
+    @property
+    def admission_state(self) -> AdmissionState:
+        return max(self.own_admission_state, self.parent_admission_state)
 
 
 @dataclass(slots=True, eq=False)
@@ -297,13 +303,19 @@ class Downstream:
     watermark: int = 0
     notified_delay_ms: float = 0.0
     repair_time_s: float = -math.inf  # When it was admitted, if it is a repair.
-    trial_end_s: float = -math.inf  # Of a join that may not fit the node's egress.
+    admission_time_s: float = -math.inf  # As in `Upstream`, for the node's egress.
+    own_admission_state: AdmissionState = AdmissionState.ADMITTED
+    notified_admission_state: AdmissionState = AdmissionState.ADMITTED
     requested_ranges: list[FrameRange] = field(default_factory=list)
     stale_deadline_s: float = -math.inf  # No running stream waits for a range whose deadline is earlier.
     withheld_sequences: set[int] = field(default_factory=set)  # Frames after the grant that were not sent live.
     # Of the requested frames, by sequence number: those that are queued or sent, and those that the node lacks too.
     queued_frames: dict[int, QueuedFrame] = field(default_factory=dict)
     awaited_frames: dict[int, FrameRange] = field(default_factory=dict)
+
+    @property
+    def admission_state(self) -> AdmissionState:
+        return max(self.own_admission_state, self.channel.admission_state)
 
     @property
     def queue(self) -> list[Buffer]:
@@ -386,6 +398,7 @@ class Channel:
     is_held: bool = False  # The node's own overload keeps it from asking any parent.
     refusal: Refusal | None = None  # Why the last request failed.
     is_blocked: bool = False  # Every parent was tried since the channel was last healthy.
+    probe_failure_time_s: float = -math.inf  # When an overload last refused or ended a join.
     watch_time_s: float = math.inf  # When `watcher` was set.
     is_join_slow: bool = False  # `watcher` has waited for its first grant for `JOIN_REPORT_DELAY_S`, or will.
     is_detoured: bool = False
@@ -411,6 +424,10 @@ class Channel:
     @property
     def is_healthy(self) -> bool:
         return self.is_origin or (self.active is not None and self.active.is_healthy)
+
+    @property
+    def admission_state(self) -> AdmissionState:
+        return AdmissionState.ADMITTED if self.active is None else self.active.admission_state
 
     @property
     def is_frozen(self) -> bool:
@@ -468,6 +485,7 @@ class NodeState:
         self.channel_table = ChannelTable()
         self.incoming_links: dict[int, IncomingLink] = {}  # By source.
         self.outgoing_links: dict[int, OutgoingLink] = {}  # By target.
+        self.probing_channels: dict[Channel, None] = {}  # With a granted subscription that is not admitted yet.
         self.deleted_link_sent_bytes = 0  # Of all former outgoing links.
         # Dictionaries with None values are ordered sets, which keep a simulation deterministic.
         self.changed_channels: dict[Channel, None] = {}
@@ -510,7 +528,7 @@ class NodeState:
                 self.environment.record_event("link_avoided", parent=self.get_node_name(link.source))
                 self.report_callback()
             link.slow_time_s = now_s
-        if link.capacity.capacity_kbps == math.inf:  # A move back to the link is a trial, even without a measurement.
+        if link.capacity.capacity_kbps == math.inf:  # A move back to the link is a probe, even without a measurement.
             link.capacity.capacity_kbps = 0.0
         if link.avoidance_end_s < now_s + duration_s:
             link.avoidance_end_s = now_s + duration_s * self.generator.uniform(1.0, 1.5)

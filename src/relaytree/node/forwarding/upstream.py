@@ -39,6 +39,8 @@ from relaytree.node.forwarding.state import (
     has_count_changed,
 )
 from relaytree.node.links.wire import (
+    AdmissionNotice,
+    AdmissionState,
     CycleProbe,
     Grant,
     Keepalive,
@@ -56,7 +58,7 @@ from relaytree.node.links.wire import (
     Unsubscribe,
     UpdateDemand,
 )
-from relaytree.node.recovery import clock_steps, missing_frames, replays, trials
+from relaytree.node.recovery import admission_probes, clock_steps, missing_frames, replays
 from relaytree.node.recovery.expiry_history import decode_history
 from relaytree.node.recovery.missed_failovers import select_first_sequence
 from relaytree.node.recovery.ranges import OPEN_END, FrameRange
@@ -66,7 +68,7 @@ MAX_HOP_COUNT = 64
 # As a share of a channel's rate. Successive epochs change limits by less without any new route.
 _MIN_RAISE_SHARE = 0.05
 
-ChannelMessage = Ready | Keepalive | Grant | Refuse | PathNotice | ReplayLimit
+ChannelMessage = Ready | Keepalive | Grant | AdmissionNotice | Refuse | PathNotice | ReplayLimit
 
 
 def _is_outdated(candidate: Upstream) -> bool:
@@ -127,6 +129,10 @@ class UpstreamManager:
             if message.subscription_id == upstream.subscription_id:
                 self._handle_answer(upstream, message)
                 self._node.mark_changed(channel)
+        elif isinstance(message, AdmissionNotice):
+            upstream.parent_admission_state = min(upstream.parent_admission_state, message.state)
+            admission_probes.update_probes(self._node, [channel], self._node.clock())
+            self._node.mark_changed(channel)
         elif upstream.phase is Phase.STANDBY:
             moves.hold_message(upstream, message)
             self._node.mark_changed(channel)
@@ -223,13 +229,13 @@ class UpstreamManager:
 
     def _record_shedding(self, upstream: Upstream, refusal: Refusal) -> None:
         channel = upstream.channel
-        channel.overload = refusal
+        channel.overload, channel.probe_failure_time_s = refusal, self._node.clock()
         channel.is_shed |= upstream.phase is Phase.GRANTED
         if upstream.is_repair:
             self._node.shed_repair_epochs[channel.index] = self._node.plan.epoch
         if channel.is_shed:
             self._node.note_slow_path(channel)
-        if upstream.is_join_on_trial(self._node.clock()):  # No stream depends on it, so nothing is repaired.
+        if upstream.admission_state:  # No stream depends on it, so nothing is repaired.
             channel.last_parent = NO_NODE
 
     def set_parents(self, channel: Channel, parents: tuple[int, int]) -> None:
@@ -374,8 +380,14 @@ class UpstreamManager:
             raise LinkProtocolError(f"{type(answer).__name__} for channel {answer.channel} in {upstream.phase}")
         elif isinstance(answer, Ready):
             upstream.phase = Phase.READY
-        elif answer.trial_ms and upstream.is_repair and upstream.channel.loss_time_s is not None:
-            refusal = upstream.channel.overload = upstream.channel.overload or trials.describe_trial(self._node)
+        elif (
+            answer.admission_state is AdmissionState.ABOVE_CAPACITY
+            and upstream.is_repair
+            and upstream.channel.loss_time_s is not None
+        ):
+            refusal = upstream.channel.overload = upstream.channel.overload or admission_probes.describe_probe(
+                self._node
+            )
             self.fail_upstream(upstream, refusal)
         elif upstream.kind is RequestKind.MOVE and upstream.channel.is_healthy and _is_outdated(upstream):
             self.close_upstream(upstream)
@@ -387,7 +399,7 @@ class UpstreamManager:
         upstream.last_sequence = upstream.grant_sequence = grant.state.last_sequence
         upstream.delay_ms, upstream.excess_delay_ms = grant.delay_ms, grant.excess_delay_ms
         upstream.grant_time_s, upstream.deadline_s = now_s, math.inf
-        trials.start_trial(upstream, grant.trial_ms / 1000, now_s)
+        admission_probes.record_upstream_grant(self._node, upstream, grant.admission_state, now_s)
         if upstream.kind is RequestKind.MOVE and channel.is_healthy:
             upstream.phase, upstream.standby = Phase.STANDBY, Standby(grant, now_s, now_s)
         else:
@@ -409,7 +421,7 @@ class UpstreamManager:
                         frames.receive_fragment(node, upstream, message)
             missing_frames.update_ranges(channel, now_s)
         elif decision is moves.Decision.ABANDON:
-            if upstream.is_healthy and now_s < upstream.trial_end_s:
+            if upstream.is_healthy and now_s < upstream.admission_time_s:
                 node.avoid_link(upstream.link, timing.AVOIDANCE_DURATION_S)
             name = node.get_node_name(upstream.link.source)
             self.fail_upstream(upstream, Refusal("unreachable", f"the path through {name} does not carry the channel"))
@@ -475,7 +487,7 @@ class UpstreamManager:
     def _close_obsolete_upstreams(self, channel: Channel, now_s: float) -> None:
         active, previous, candidate = channel.active, channel.previous, channel.candidate
         if candidate is not None and now_s >= candidate.deadline_s and candidate.link.capacity.is_lagging:
-            channel.overload = trials.describe_shortage(self._node, candidate.link, candidate.link.capacity)
+            channel.overload = admission_probes.describe_shortage(self._node, candidate.link, candidate.link.capacity)
             self.fail_upstream(candidate, channel.overload)
         elif candidate is not None and (candidate.link.is_silent or now_s >= candidate.deadline_s):
             name = self._node.get_node_name(candidate.link.source)
@@ -581,7 +593,7 @@ class UpstreamManager:
             return 0.0
         if link.is_avoided(now_s) and not active.link.is_avoided(now_s):
             return min(link.avoidance_end_s - now_s, timing.RECOVERY_BOUND_S)
-        refusal = trials.check_admission(self._node, channel, link, RequestKind.MOVE, now_s)
+        refusal = admission_probes.check_admission(self._node, channel, link, RequestKind.MOVE, now_s)
         if refusal or self._node.overload.is_ingress_limited(now_s):
             return timing.MAX_RETRY_DELAY_S
         is_replaying = missing_frames.is_frame_missing(channel, active.grant_sequence, Purpose.KEYFRAME)
@@ -635,7 +647,7 @@ class UpstreamManager:
         node, overload = self._node, None
         link = select_parent(node, channel, demand)
         if link is not None and (is_new_load(channel) or channel.is_path_slow(now_s)):
-            overload = trials.check_admission(node, channel, link, demand.kind, now_s)
+            overload = admission_probes.check_admission(node, channel, link, demand.kind, now_s)
             if overload and (other_link := self._find_other_repair_link(channel, demand, link, now_s)):
                 link, overload = other_link, None
         if link is not None and not (channel.is_shed or channel.tried_parents):  # A new round of requests starts.
@@ -651,7 +663,7 @@ class UpstreamManager:
     ) -> IncomingLink | None:
         node, excluded_parents = self._node, {vetoed_link.source}
         while demand.kind is RequestKind.REPAIR and (link := select_parent(node, channel, demand, excluded_parents)):
-            if trials.check_admission(node, channel, link, demand.kind, now_s) is None:
+            if admission_probes.check_admission(node, channel, link, demand.kind, now_s) is None:
                 return link
             excluded_parents.add(link.source)
         return None
@@ -683,7 +695,7 @@ class UpstreamManager:
     def _block_channel(self, channel: Channel, now_s: float) -> None:
         node = self._node
         if channel.retry_time_s <= now_s:
-            # After a heal, each estimator on the path admits trials in steps, and a request must pass all in time.
+            # After a heal, each estimator on the path admits probes in steps, and a request must pass all in time.
             is_urgent = channel.overload is not None and channel.loss_time_s is None and channel.retry_count < 5
             # Each epoch permits a retry. Without epochs, the backoff would outlast the streams that wait.
             is_urgent |= is_epoch_overdue(node, channel) and not (channel.overload or channel.is_path_slow(now_s))
@@ -711,7 +723,7 @@ class UpstreamManager:
         upstream = Upstream(channel, link, self._subscription_id, demand.kind, Phase.PREPARING, deadline_s)
         channel.candidate = link.upstreams[channel.index] = upstream
         upstream.rate_kbps = node.plan.get_descriptor(channel.index).mean_kbps
-        trials.add_load(node, upstream, now_s)
+        admission_probes.add_upstream(node, upstream, now_s)
         if demand.kind is RequestKind.MOVE:
             if len(link.upstreams) == 1:  # The answer precedes `Ready`.
                 node.send_to_parent(link, Ping(int(now_s * 1000)))
@@ -750,6 +762,7 @@ class UpstreamManager:
         upstream.is_behind_origin = channel.is_behind_origin
         subscribe.next_sequence, subscribe.has_takeover = _find_next_sequence(upstream), channel.has_takeover
         subscribe.next_offset = frames.get_forwarded_size(channel) if subscribe.next_sequence else 0
+        subscribe.is_admission_probe = bool(upstream.admission_state)
         subscribe.follows_shed_repair = upstream.kind is RequestKind.JOIN and self._has_shed_repair(channel)
         self._node.send_to_parent(upstream.link, subscribe)
 

@@ -7,28 +7,27 @@ from typing import NamedTuple
 
 from relaytree.model.refusal import Refusal
 from relaytree.model.sizing import KBIT_PER_BYTE
+from relaytree.node.links.measured_capacity import MeasuredCapacity
 from relaytree.node.timing import (
+    ADMISSION_PROBE_DURATION_S,
     AVOIDANCE_DURATION_S,
     CHECK_INTERVAL_S,
     HEARTBEAT_INTERVAL_S,
     MAX_ADMISSION_LAG_S,
     MAX_LAG_S,
+    MIN_ADMISSION_PROBE_DURATION_S,
     MIN_QUEUE_DURATION_S,
-    MIN_TRIAL_DURATION_S,
+    MIN_QUEUE_LAG_S,
     OVERLAP_DURATION_S,
     RECOVERY_BOUND_S,
-    TRIAL_DURATION_S,
 )
 
 _SAMPLE_COUNT = round(RECOVERY_BOUND_S / CHECK_INTERVAL_S)  # A common keyframe interval.
 _TREND_SAMPLE_COUNT = 5  # They span two heartbeats.
-_MIN_QUEUE_LAG_S = 0.3 * MAX_ADMISSION_LAG_S
 # These shares of a capacity stay free, so that a queue drains, and so that a replay causes none.
 _DRAIN_SHARE, _REPLAY_SHARE = 0.025, 0.25
 _MAX_DRAIN_SHARE = 0.5
 _RELIEF_DELAY_S = 3 * HEARTBEAT_INTERVAL_S  # For `Unsubscribe` to reach the sender, and for two heartbeats.
-# Trials may exceed a capacity by this share at first. It doubles with each `MIN_QUEUE_DURATION_S` without a queue.
-_TRIAL_SHARE = 0.1
 # A rate is that of a bottleneck if this many samples deviate from their mean by less than this share of it.
 _MIN_STEADY_SAMPLE_COUNT, _MAX_STEADY_DEVIATION = 6, 0.08
 _CARRIED_RATE_DECAY = 0.002 * CHECK_INTERVAL_S  # For each sample.
@@ -44,9 +43,13 @@ class _Sample(NamedTuple):
 
 
 class CapacityEstimator:
-    """While a path has a queue, its delivery rate is its capacity. Without one, that rate is a lower bound."""
+    """While a path has a queue, its delivery rate is its capacity. Without one, that rate is a lower bound.
 
-    def __init__(self) -> None:
+    `capacity_kbps` follows every queue, for quick moves. Admission uses only `measured`.
+    """
+
+    def __init__(self, retention_s: float = AVOIDANCE_DURATION_S) -> None:
+        self.measured = MeasuredCapacity(retention_s)
         self._samples: deque[_Sample] = deque(maxlen=_SAMPLE_COUNT + 1)  # The latest first.
         self._relieved_lag_s = 0.0  # The lag at which load was last shed from the present queue.
         self._load_drop_time_s = -math.inf
@@ -57,12 +60,10 @@ class CapacityEstimator:
         self.replayed_size = 0  # The bytes of all requested frames. The caller adds to it.
         self.has_queue = False
         self.has_recovered = False  # The latest queue ended in a burst above its load, so it was only a stall.
-        self._free_share = _DRAIN_SHARE  # What joins leave free. Each overload raises it, because rates vary.
         self.queue_start_s = math.inf  # Since then, every sample has had a lag.
         self.slowdown_start_s = math.inf  # The estimated start of that queue's cause.
         self.queue_time_s = -math.inf  # The latest time at which `has_queue` held.
         self._shortage_time_s = -math.inf  # The same for `is_short` and `is_lagging` together.
-        self._trial_start_s = math.inf  # Of the first trial since then.
 
     @property
     def is_lagging(self) -> bool:
@@ -87,7 +88,7 @@ class CapacityEstimator:
     @property
     def has_lasting_shortage(self) -> bool:
         """Whether channels should move before `is_overloaded` holds, because the lags of several links add up."""
-        return self.is_lagging and self.is_short and self.queue_duration_s > TRIAL_DURATION_S
+        return self.is_lagging and self.is_short and self.queue_duration_s > ADMISSION_PROBE_DURATION_S
 
     @property
     def is_balanced(self) -> bool:
@@ -119,21 +120,20 @@ class CapacityEstimator:
         self.lag_s, self.load_kbps = lag_s, load_kbps
         if self.queue_start_s == math.inf:
             self.slowdown_start_s = now_s - lag_s - CHECK_INTERVAL_S
-        self.queue_start_s = min(self.queue_start_s, now_s) if lag_s > _MIN_QUEUE_LAG_S else math.inf
+        self.queue_start_s = min(self.queue_start_s, now_s) if lag_s > MIN_QUEUE_LAG_S else math.inf
         self.queue_duration_s = max(0.0, now_s - self.queue_start_s)
         self.has_queue = self.queue_duration_s > MIN_QUEUE_DURATION_S and len(samples) > 1
         if self.has_queue:
-            self.queue_time_s, self._trial_start_s = now_s, math.inf
+            self.queue_time_s = now_s
             self.capacity_kbps = _compute_rate_kbps(sample, self._list_queued_samples()[-1])
             self._queued_kbps = self._peak_kbps = self.capacity_kbps
-            if self.is_overloaded:
-                self._free_share = min(self._free_share + _DRAIN_SHARE, _REPLAY_SHARE)
             if self.is_short and self.is_lagging:
                 self._shortage_time_s = now_s
         elif self.capacity_kbps < math.inf:
             self._relieved_lag_s = 0.0
-            self._free_share = max(self._free_share * (1 - CHECK_INTERVAL_S / AVOIDANCE_DURATION_S), _DRAIN_SHARE)
-            self.capacity_kbps = max(self.capacity_kbps, _compute_rate_kbps(sample, samples[-1], MAX_LAG_S))
+            carried_kbps = _compute_rate_kbps(sample, samples[-1], MAX_LAG_S)
+            self.measured.record_carried_rate(carried_kbps)
+            self.capacity_kbps = max(self.capacity_kbps, carried_kbps)
             self._peak_kbps = max(self._peak_kbps, self.capacity_kbps, self._compute_burst_kbps())
         self._carried_kbps *= 1 - _CARRIED_RATE_DECAY
         if not lag_s and len(samples) == samples.maxlen:
@@ -165,34 +165,36 @@ class CapacityEstimator:
     def is_full(self, extra_kbps: float, now_s: float) -> bool:
         """Return whether `extra_kbps` would leave no room for a replay. A burst shows that a limit has ended."""
         has_room = min(self.load_kbps + extra_kbps, self._queued_kbps) < (1 - _REPLAY_SHARE) * self._peak_kbps
-        return now_s < self.queue_time_s + TRIAL_DURATION_S + MIN_TRIAL_DURATION_S and (self.is_lagging or not has_room)
+        return now_s < self.queue_time_s + ADMISSION_PROBE_DURATION_S + MIN_ADMISSION_PROBE_DURATION_S and (
+            self.is_lagging or not has_room
+        )
+
+    def is_near_measured_capacity(self, now_s: float) -> bool:
+        return self.load_kbps > (1 - _REPLAY_SHARE) * self.measured.get_kbps(now_s)
 
     def can_carry_load(self, extra_kbps: float = 0.0) -> bool:
-        free_share = _REPLAY_SHARE if self.is_lagging else self._free_share
+        free_share = _REPLAY_SHARE if self.is_lagging else _DRAIN_SHARE
         return self.load_kbps + extra_kbps <= (1 - free_share) * self.capacity_kbps
 
-    def can_admit_load(self, extra_kbps: float, now_s: float) -> bool:
-        """The load above the capacity grows exponentially, so a real limit shows before the first trial has passed."""
-        if self.has_queue:
+    def can_add_load(self, extra_kbps: float, now_s: float) -> bool:
+        """Return whether a request may start now, even as a probe. Otherwise it waits for a queue to drain."""
+        if self.is_overloaded or (self.has_queue and self.measured.get_kbps(now_s) < math.inf):
             return self.can_carry_load(extra_kbps)
-        if not 0 <= (age_s := now_s - self._trial_start_s) < RECOVERY_BOUND_S:
-            return True
-        share = _TRIAL_SHARE * math.pow(2, age_s / MIN_QUEUE_DURATION_S) if self.queue_start_s > now_s else 0.0
-        return self.load_kbps + extra_kbps <= (1 + share) * max(self.capacity_kbps, extra_kbps)
+        return self.measured.can_probe(self.load_kbps, extra_kbps, now_s)
 
-    def add_load(self, extra_kbps: float, now_s: float) -> float:
-        """Count `extra_kbps` until the next sample does. Return the end of its trial, or -inf if it needs none."""
-        is_within_capacity = self.can_carry_load(extra_kbps)
-        self.load_kbps += extra_kbps
-        if is_within_capacity:
-            return -math.inf
-        if not 0 <= now_s - self._trial_start_s < RECOVERY_BOUND_S:
-            self._trial_start_s = now_s
-        return max(self._trial_start_s + TRIAL_DURATION_S, now_s + MIN_TRIAL_DURATION_S)
+    def confirm_excess(self, now_s: float) -> bool:
+        """Return whether the load exceeds `measured` and has a queue that confirms it, which renews `measured`."""
+        if self.measured.can_carry(self.load_kbps, now_s):
+            return False
+        if self.has_queue and not self.can_carry_load():
+            self.measured.record_limit(max(self.measured.get_kbps(now_s), self.capacity_kbps), now_s)
+        return self.measured.evidence_time_s == now_s
 
     def compute_excess_kbps(self) -> float:
         """Return the part of `load_kbps` that must go. Requires `has_queue`. A long queue must drain quickly."""
-        drain_share = min(_DRAIN_SHARE + max(0.0, self.lag_s - 2 * MAX_LAG_S) / TRIAL_DURATION_S, _MAX_DRAIN_SHARE)
+        drain_share = min(
+            _DRAIN_SHARE + max(0.0, self.lag_s - 2 * MAX_LAG_S) / ADMISSION_PROBE_DURATION_S, _MAX_DRAIN_SHARE
+        )
         return self.load_kbps - (1 - drain_share) * self.capacity_kbps / self._compute_activity()
 
     def compute_recent_rate_kbps(self) -> float:
@@ -212,14 +214,16 @@ class CapacityEstimator:
         max_deviation_kbps = min(self._compute_deviation_kbps(count) / 2, _MAX_STEADY_DEVIATION * total.capacity_kbps)
         return total._compute_deviation_kbps(count) < max_deviation_kbps
 
-    def describe_shortage(self, resource: str, extra_kbps: float = 0.0, measured_kbps: float | None = None) -> Refusal:
+    def describe_shortage(self, resource: str, extra_kbps: float = 0.0) -> Refusal:
         required_mbps = (self.load_kbps + extra_kbps) / 1000
-        available_mbps = (self.capacity_kbps if measured_kbps is None else measured_kbps) / 1000
+        available_mbps = (
+            self.capacity_kbps if self.has_queue else min(self.capacity_kbps, self.measured.limit_kbps)
+        ) / 1000
         values = f"{required_mbps:.2f} Mbit/s required, {available_mbps:.2f} Mbit/s measured"
         return Refusal("capacity", f"{resource}: {values}, {1000 * self.lag_s:.0f} ms queued")
 
     def _list_queued_samples(self) -> list[_Sample]:
-        start_s = max(self.queue_start_s, self._samples[0].time_s - TRIAL_DURATION_S)
+        start_s = max(self.queue_start_s, self._samples[0].time_s - ADMISSION_PROBE_DURATION_S)
         return [each for index, each in enumerate(self._samples) if each.time_s >= start_s or index < 2]
 
     def _compute_burst_kbps(self) -> float:

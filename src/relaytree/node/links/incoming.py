@@ -119,7 +119,7 @@ class IncomingLinkManager:
             if offset < end and data[offset] == MessageKind.FRAME:
                 rest = frames.forward_steady_frames(table, [(link, data, offset, end)])
                 offset = end if rest is None else rest[2]
-        link.saturation.record_read(parser.missing_size > 0, now_s)
+        link.bottleneck.record_read(parser.missing_size > 0, now_s)
         if parser.missing_size:
             self.partial_links.add(link)
         else:
@@ -157,7 +157,7 @@ class IncomingLinkManager:
         link.lag.record_heartbeat(heartbeat, link.received_size, now_s <= node.overload.stall_end_s, now_s)
         link.delay.record_heartbeat(heartbeat, now_s)
         if heartbeat.token_wait_ms:
-            link.saturation.record_token_wait()
+            link.bottleneck.record_token_wait(now_s)
         if heartbeat.is_slow and not node.overload.is_shortage_widespread(now_s):
             node.avoid_link(link, RECOVERY_BOUND_S)
         if heartbeat.ping_time_ms is not None:

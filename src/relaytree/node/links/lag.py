@@ -31,7 +31,8 @@ class LagMeter:
         self._interruption_end_s = -math.inf
         self._previous_lag_s = self._jitter_s = 0.0
         self._jitter_sample_count = 0
-        self.is_sensitive = False  # Set it after a real shortage, so that a small excess fails its trial.
+        self.is_sensitive = False  # Set it after a real shortage, so that a small excess fails its probe.
+        self.unfiltered_lag_s = 0.0  # Of the latest sample, even if it is within the jitter.
         self._partial_read_share = 0.0  # A moving average of whether a check finds an incomplete message.
         self.reset_connection()
 
@@ -85,11 +86,14 @@ class LagMeter:
         if receive_time_s < now_s - (SUSPICION_TIMEOUT_S if is_inside_message else HEARTBEAT_INTERVAL_S):
             # In a shared FIFO queue, the bytes of other connections can separate those of this one by the whole lag.
             max_pause_s = min(self._heartbeat_lag_s, 2 * SUSPICION_TIMEOUT_S)
-            return self._previous_lag_s if now_s < receive_time_s + max_pause_s else 0.0
+            if now_s < receive_time_s + max_pause_s:
+                return self._previous_lag_s
+            self.unfiltered_lag_s = 0.0
+            return 0.0
         # Bytes that arrive without a heartbeat between them were all queued within one heartbeat interval.
         max_token_wait_s = (received_size - self._heartbeat_size) * KBIT_PER_BYTE / max(rate_kbps, 1)
         overdue_s = receive_time_s - self._heartbeat_time_s - HEARTBEAT_INTERVAL_S - max_token_wait_s
-        lag_s = self._heartbeat_lag_s + max(0.0, overdue_s)
+        lag_s = self.unfiltered_lag_s = self._heartbeat_lag_s + max(0.0, overdue_s)
         if self._partial_read_share > _SMOOTHING_FACTOR:
             factor = _SENSITIVE_JITTER_FACTOR if self.is_sensitive else _JITTER_FACTOR
             max_noise_s = min(factor * self._jitter_s, MAX_ADMISSION_LAG_S)

@@ -62,6 +62,14 @@ class RequestKind(IntEnum):
     REPAIR = 2
 
 
+class AdmissionState(IntEnum):
+    """See `recovery.admission_probes`. The highest value along a path applies."""
+
+    ADMITTED = 0
+    DOUBTFUL = 1
+    ABOVE_CAPACITY = 2
+
+
 class PathState(IntEnum):
     """The state of the path from the origin to a node."""
 
@@ -107,6 +115,7 @@ class Subscribe(Message, tag=1):
     next_offset: Counter = 0  # The child has this many bytes of that frame's payload.
     has_takeover: bool = False  # The child's catch-up includes a retained GOP; see `KeepaliveKind.TAKEOVER`.
     follows_shed_repair: bool = False  # This join may use the failure spare, as that repair did.
+    is_admission_probe: bool = False  # The parent may end it if another child's link lags.
 
 
 class UpdateDemand(Message, tag=2):
@@ -144,8 +153,9 @@ class LagReport(Message, tag=13):
     """Sent at each check while the link has a queue, whose cause may be the parent's egress."""
 
     lag_ms: ShortDuration
-    is_short: bool  # The link delivers less than its load, although the child has nothing on trial.
+    is_short: bool  # The link delivers less than its load, and the child has no shortage of its own.
     short_trunk_site: Counter | None = None  # From a gateway to its standby: the trunk from this site is full.
+    excess_kbps: Annotated[int, msgspec.Meta(ge=0)] = 0  # The load above a capacity for which it has lasting evidence.
 
 
 class Ready(Message, tag=6):
@@ -175,11 +185,18 @@ class Grant(Message, tag=8):
     keyframe_sequence: Counter | None
     replay_limit: Counter  # As in `ReplayLimit`, so that the child asks for no replay that has expired.
     delay_ms: Delay  # Predicted, from the origin to the child.
-    trial_ms: ShortDuration = 0  # The rest of the trial of the parent's own subscription.
+    admission_state: AdmissionState = AdmissionState.ADMITTED
     is_slow: bool = False  # As in `PathNotice`.
     excess_delay_ms: Delay = 0.0  # As in `PathNotice`.
     retained_range: SequenceRange | None = None  # As in `ReplayLimit`.
     expiry_ages: ExpiryAges | None = None  # As in `ReplayLimit`.
+
+
+class AdmissionNotice(Message, tag=20):
+    """Lowers `Grant.admission_state`."""
+
+    channel: ChannelIndex
+    state: AdmissionState
 
 
 class Refuse(Message, tag=9):
@@ -233,7 +250,7 @@ class CycleProbe(Message, tag=14):
 ChildMessage: TypeAlias = (
     Prepare | Subscribe | UpdateDemand | RequestFrames | Unsubscribe | Ping | LagReport | CycleProbe
 )
-ParentMessage: TypeAlias = Ready | Keepalive | Grant | Refuse | PathNotice | ReplayLimit | Heartbeat
+ParentMessage: TypeAlias = Ready | Keepalive | Grant | AdmissionNotice | Refuse | PathNotice | ReplayLimit | Heartbeat
 
 _encoder = msgspec.msgpack.Encoder()
 _child_decoder: msgspec.msgpack.Decoder[ChildMessage] = msgspec.msgpack.Decoder(ChildMessage)

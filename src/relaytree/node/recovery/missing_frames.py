@@ -9,7 +9,7 @@ from itertools import pairwise
 from relaytree.model.rate_requests import Purpose
 from relaytree.node.forwarding.state import Channel, NodeState, Phase, Upstream
 from relaytree.node.links.wire import MAX_RANGE_COUNT, RequestFrames
-from relaytree.node.recovery import trials
+from relaytree.node.recovery import admission_probes
 from relaytree.node.recovery.ranges import FrameRange, encode_range
 from relaytree.node.timing import (
     MIN_RETRY_DELAY_S,
@@ -114,10 +114,10 @@ def _trim_range(channel: Channel, frame_range: FrameRange, now_s: float) -> bool
 
 
 def _is_request_useful(node: NodeState, upstream: Upstream, frame_range: FrameRange, now_s: float) -> bool:
-    if now_s < upstream.trial_end_s:  # No stream depends on it yet.
+    if upstream.admission_state:  # No stream depends on it yet.
         return False
     if frame_range.purpose is not Purpose.LIVE:  # Under overload, a viewer's replay would delay running streams.
-        return trials.check_replay(node, upstream.channel, upstream.link, 0.0, now_s) is None
+        return admission_probes.check_replay(node, upstream.channel, upstream.link, 0.0, now_s) is None
     previous = upstream.channel.previous
     if previous is not None and previous.is_healthy and _is_overlapped(upstream, frame_range):
         # Otherwise the previous parent sends them. If it has dropped them as a backlog, it has no tokens for a replay.

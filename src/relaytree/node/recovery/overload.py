@@ -6,7 +6,6 @@ from collections.abc import Hashable
 
 from relaytree.model.refusal import Refusal
 from relaytree.node.links.capacity import CapacityEstimator
-from relaytree.node.links.saturation import BURST_RETENTION_S
 from relaytree.node.timing import (
     AVOIDANCE_DURATION_S,
     MAX_LAG_S,
@@ -16,7 +15,6 @@ from relaytree.node.timing import (
 )
 
 MAX_CPU_UTILIZATION = 0.9
-_MIN_DETECTABLE_SHARE = 0.04
 _STARVED_SHARE = 0.55
 _HOST_SATURATION_RETENTION_S = 2 * RECOVERY_BOUND_S
 
@@ -27,7 +25,6 @@ class OverloadState:
         self.ingress = CapacityEstimator()  # Of all incoming links together, and of the process that reads them.
         self.ingress_limit_time_s = -math.inf  # When `ingress`, and not one link, was last found to be the bottleneck.
         self.capacity_loss_time_s = -math.inf  # When that last removed a channel that had not just joined.
-        self.limit_time_s = -math.inf  # The latest `SaturationMeter.limit_time_s` of the incoming links.
         self.egress = CapacityEstimator()  # Of all outgoing links together.
         self.stall_end_s = -math.inf
         self._stalls: deque[tuple[float, float]] = deque(maxlen=4)  # The end and the duration.
@@ -71,7 +68,7 @@ class OverloadState:
 
     def is_starved(self, now_s: float) -> bool:
         """Return whether a shortage of the ingress has removed half of the load or more. Its queue is then gone."""
-        return now_s < self._starvation_time_s + PARENT_TIMEOUT_S  # A trial restores the load for less than this.
+        return now_s < self._starvation_time_s + PARENT_TIMEOUT_S  # A probe restores the load for less than this.
 
     def has_several_shortages(self, now_s: float) -> bool:
         """Return whether independent paths have recently been short. A move would then only displace other streams."""
@@ -84,11 +81,6 @@ class OverloadState:
             return False
         durations_s = [duration_s for end_s, duration_s in self._stalls if end_s > now_s - 2 * RECOVERY_BOUND_S]
         return sum(durations_s) > 2 * SUSPICION_TIMEOUT_S
-
-    def is_near_capacity(self, extra_kbps: float, now_s: float) -> bool:
-        """Return whether `extra_kbps` may exceed a capacity that is not measured yet, and a trial could show it."""
-        is_detectable = extra_kbps > _MIN_DETECTABLE_SHARE * self.ingress.load_kbps
-        return is_detectable and now_s < self.limit_time_s + BURST_RETENTION_S
 
     def is_cpu_limited(self, now_s: float) -> bool:
         return now_s < self._busy_end_s

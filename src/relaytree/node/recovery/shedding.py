@@ -17,7 +17,7 @@ from relaytree.node.forwarding.state import IncomingLink, NodeState, Phase, Upst
 from relaytree.node.forwarding.upstream import UpstreamManager
 from relaytree.node.links.capacity import CapacityEstimator
 from relaytree.node.links.wire import LagReport, RequestKind
-from relaytree.node.recovery.trials import check_saturation, describe_shortage, extend_trial, list_estimators
+from relaytree.node.recovery.admission_probes import describe_shortage, find_failure, update_probes
 from relaytree.node.recovery.trunk_shortages import TrunkShortageDetector, check_shared_trunk
 from relaytree.node.timing import (
     AVOIDANCE_DURATION_S,
@@ -26,6 +26,7 @@ from relaytree.node.timing import (
     MIN_QUEUE_DURATION_S,
     OVERLAP_DURATION_S,
     RECOVERY_BOUND_S,
+    SUSPICION_TIMEOUT_S,
 )
 
 # A move costs no frame, so this multiple of the excess moves, and the queue drains quickly.
@@ -39,6 +40,7 @@ class LoadShedder:
         self._node, self._upstreams, self._downstreams = node, upstreams, downstreams
         self._is_ingress_full = False  # The present queue is that of the node's interface or process.
         self._shed_times_s: dict[int, float] = {}  # By source: when its link last lost running streams.
+        self._excesses_kbps: dict[IncomingLink, float] = {}  # Those with lasting evidence at the latest check.
         self._trunks = TrunkShortageDetector(node)
         self._join_times_s: dict[int, float] = {}  # By channel: when its latest join was granted.
 
@@ -54,8 +56,8 @@ class LoadShedder:
         node, overload = self._node, self._node.overload
         queued_links = self._record_samples(poll_lag_s, now_s)
         self._locate_bottleneck(queued_links, poll_lag_s, now_s)
-        if queued_links or self._is_ingress_full or overload.limit_time_s == now_s:
-            self._end_failed_trials(now_s)
+        if queued_links or self._is_ingress_full:
+            self._end_failed_probes(now_s)
         if self._is_ingress_full:
             self._shed_excess(overload.ingress, node.incoming_links.values(), now_s)
         for link in queued_links:
@@ -68,6 +70,7 @@ class LoadShedder:
                     self._shed_excess(link.capacity, [link], now_s)
             self._report_queue(link, now_s)
         self._check_egress(now_s)
+        update_probes(node, list(node.probing_channels), now_s)
         for link in node.incoming_links.values():
             if link.is_source_slow and not (link.is_silent or overload.is_shortage_widespread(now_s)):
                 for upstream in self._sort_upstreams([link], now_s):
@@ -95,24 +98,29 @@ class LoadShedder:
         if capacity.is_short:
             node.overload.record_shortage(node.get_path(link.source), now_s)
         is_short = capacity.is_short and not node.overload.is_impaired(now_s)
-        node.send_to_parent(link, LagReport(int(1000 * min(capacity.lag_s, RECOVERY_BOUND_S)), is_short))
+        lag_ms = int(1000 * min(capacity.lag_s, RECOVERY_BOUND_S))
+        excess_kbps = max(0.0, capacity.load_kbps - capacity.measured.limit_kbps) if link in self._excesses_kbps else 0
+        node.send_to_parent(link, LagReport(lag_ms, is_short, excess_kbps=math.ceil(excess_kbps)))
 
     def _record_samples(self, poll_lag_s: float, now_s: float) -> list[IncomingLink]:
         """Return the links that have a queue."""
         node, queued_links, total_kbps, max_lag_s = self._node, [], 0.0, poll_lag_s
+        self._excesses_kbps.clear()
         for link in node.incoming_links.values():
             capacity, reported_state = link.capacity, _get_reported_state(link.capacity)
             if not (link.upstreams or capacity.lag_s or capacity.load_kbps):
                 continue
             load_kbps = sum([each.rate_kbps for each in link.upstreams.values() if not _is_replaced(each, now_s)])
-            link.lag.is_sensitive = node.overload.ingress.has_recent_shortage(now_s)
+            link.lag.is_sensitive = node.overload.ingress.measured.get_kbps(now_s) < math.inf
             read_state = link.received_size, link.receive_time_s, link.parser.missing_size > 0
             lag_s = link.lag.sample_lag_s(*read_state, max(link.row.limit_kbps, load_kbps), now_s)
+            link.bottleneck.record_sample(link.received_size, link.lag.unfiltered_lag_s, now_s)
+            if (bottleneck_kbps := link.bottleneck.measure_capacity_kbps()) < load_kbps:
+                capacity.measured.record_limit(bottleneck_kbps, now_s)
+                self._excesses_kbps[link] = load_kbps - bottleneck_kbps
             capacity.record_sample(link.received_size, lag_s, load_kbps, now_s)
-            link.saturation.record_check(link.received_size, load_kbps, link.row.limit_kbps, now_s)
-            node.overload.limit_time_s = max(node.overload.limit_time_s, link.saturation.limit_time_s)
             total_kbps += load_kbps
-            if capacity.has_queue:
+            if capacity.has_queue or link in self._excesses_kbps:
                 queued_links.append(link)
             elif not (lag_s or capacity.is_valid(now_s)):
                 link.lag.record_jitter()
@@ -121,44 +129,45 @@ class LoadShedder:
             if load_kbps:  # The queue of a link that the node has left must not keep joins from the other links.
                 max_lag_s = max(max_lag_s, capacity.lag_s)
         node.overload.ingress.record_sample(node.counters.received_bytes, max_lag_s, total_kbps, now_s)
+        if self._excesses_kbps:
+            node.overload.ingress.measured.record_limit(total_kbps - sum(self._excesses_kbps.values()), now_s)
         return queued_links
 
-    def _end_failed_trials(self, now_s: float) -> None:
-        """With fair queueing at the node's interface, a trial on a thin link makes only the widest link lag."""
+    def _end_failed_probes(self, now_s: float) -> None:
+        """With fair queueing at the node's interface, a probe on a thin link makes only the widest link lag."""
         node = self._node
-        for upstream in self._sort_upstreams(node.incoming_links.values(), now_s):
-            if upstream.is_join_on_trial(now_s):
-                for estimator in list_estimators(node, upstream.link, upstream.kind, now_s):
-                    if estimator.has_queue and not estimator.can_carry_load():
-                        self._shed_channel(upstream, describe_shortage(node, upstream.link, estimator))
-                        break
-                else:
-                    if (refusal := check_saturation(node, upstream.link, now_s)) is not None:
-                        self._shed_channel(upstream, refusal)
-                    elif any(link.saturation.is_busy for link in node.incoming_links.values()):
-                        extend_trial(upstream, now_s)
+        for upstream in self._sort_upstreams(node.incoming_links.values(), now_s) if node.probing_channels else ():
+            if upstream.admission_state and (refusal := find_failure(node, upstream, now_s)) is not None:
+                self._shed_channel(upstream, refusal)
 
     def _check_egress(self, now_s: float) -> None:
-        """A trial for one child can make the link of another lag, so the sender ends it. The children shed."""
+        """A probe for one child can make the link of another lag, so the sender ends it. The children shed."""
         node, egress, links = self._node, self._node.overload.egress, self._node.active_outgoing_links
         reports = {
             link: link.lag_report
             for link in links
             if link.lag_report is not None and now_s < link.lag_report_time_s + MIN_QUEUE_DURATION_S
         }
-        if not (reports or egress.is_valid(now_s) or egress.lag_s):
+        load_kbps = sum(link.load[0] for link in links)
+        children = (child for channel in node.probing_channels for child in channel.downstreams.values())
+        probes = [child for child in children if child.own_admission_state]
+        # The shortage of a single link is that of the egress only if a probe on another link can have caused it.
+        involved_links = {link for link in reports if reports[link].excess_kbps} | {probe.link for probe in probes}
+        if (excess_kbps := sum(report.excess_kbps for report in reports.values())) and len(involved_links) > 1:
+            egress.measured.record_limit(max(0.0, load_kbps - excess_kbps), now_s)
+        is_measured, egress.load_kbps = egress.measured.get_kbps(now_s) < math.inf, load_kbps
+        if not (reports or egress.is_valid(now_s) or egress.lag_s or is_measured):
             egress.clear_samples()
             return
         queued_size = sum(link.load[0] * report.lag_ms / 8 for link, report in reports.items())
         sent_size = node.deleted_link_sent_bytes + sum(link.shaper.sent_bytes for link in node.outgoing_links.values())
         delivered_size = sent_size - int(queued_size)
-        is_shared = len({node.get_path(link.target) for link in reports}) > 1
+        is_shared = is_measured or len({node.get_path(link.target) for link in reports}) > 1
         lag_ms = max((report.lag_ms for report in reports.values() if report.is_short or is_shared), default=0)
-        egress.record_sample(delivered_size, lag_ms / 1000, sum(link.load[0] for link in links), now_s)
-        if egress.has_queue:
-            trials = [each for link in links for each in link.downstreams.values() if now_s < each.trial_end_s]
-            for downstream in sorted(trials, key=lambda each: each.viewer_count):
-                if not egress.can_carry_load():
+        egress.record_sample(delivered_size, lag_ms / 1000, load_kbps, now_s)
+        if egress.has_queue or excess_kbps:
+            for downstream in sorted(probes, key=lambda probe: (probe.viewer_count, -probe.admission_time_s)):
+                if egress.confirm_excess(now_s):
                     self._downstreams.refuse_downstream(
                         downstream, node.overload.describe_egress_shortage(), is_overload=True
                     )
@@ -187,12 +196,15 @@ class LoadShedder:
     def _shed_excess(self, estimator: CapacityEstimator, links: Iterable[IncomingLink], now_s: float) -> None:
         if not estimator.is_overloaded or estimator.queue_duration_s < OVERLAP_DURATION_S:
             return
+        if now_s < estimator.measured.evidence_start_s + SUSPICION_TIMEOUT_S and not estimator.is_severely_short:
+            return  # The sender first ends the probes of its other children.
         if estimator.is_relief_pending(now_s) or (estimator.is_balanced and not estimator.is_severely_short):
             return
         node, upstreams, excess_kbps = self._node, self._sort_upstreams(links, now_s), estimator.compute_excess_kbps()
         if not estimator.has_collapsed:  # Older streams go only if the queue still grows without the new ones.
             upstreams = [each for each in upstreams if self._is_new_join(each, now_s)] or upstreams
-        selection = _select_upstreams(upstreams, excess_kbps)
+        if selection := _select_upstreams(upstreams, excess_kbps):
+            estimator.measured.record_limit(estimator.capacity_kbps, now_s)
         for upstream, refusal in [(each, describe_shortage(node, each.link, estimator)) for each in selection]:
             if not self._is_new_join(upstream, now_s):
                 self._record_capacity_loss(upstream.link, now_s)
@@ -228,9 +240,8 @@ class LoadShedder:
         node, name = self._node, self._node.plan.directory.channels[upstream.channel.index].name
         upstream.link.capacity.load_kbps -= upstream.rate_kbps
         node.overload.ingress.load_kbps -= upstream.rate_kbps
-        is_trial = upstream.is_join_on_trial(node.clock())
-        node.counters.shed_channel_count += not is_trial
-        event = "trial_failed" if is_trial else "channel_shed"
+        node.counters.shed_channel_count += not upstream.admission_state
+        event = "trial_failed" if upstream.admission_state else "channel_shed"
         node.environment.record_event(event, channel=name, message=refusal.message)
         self._upstreams.shed_channel(upstream, refusal)
 
@@ -312,6 +323,6 @@ def _select_upstreams(upstreams: list[Upstream], excess_kbps: float) -> list[Ups
 
 def _is_new(upstream: Upstream, now_s: float) -> bool:
     """Return whether `upstream` has recently added load, which may be the cause of a lag."""
-    # A trial cannot detect a small excess, so a subscription that has passed one stays new for longer.
-    end_s = max(upstream.grant_time_s + RECOVERY_BOUND_S, upstream.trial_end_s + AVOIDANCE_DURATION_S)
+    # A probe cannot detect a small excess, so a subscription that has passed one stays new for longer.
+    end_s = max(upstream.grant_time_s + RECOVERY_BOUND_S, upstream.admission_time_s + AVOIDANCE_DURATION_S)
     return upstream.kind is not RequestKind.MOVE and min(now_s, upstream.link.capacity.queue_start_s) < end_s

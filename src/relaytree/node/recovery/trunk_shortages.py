@@ -10,7 +10,7 @@ from relaytree.model.node_plan import NO_NODE
 from relaytree.model.refusal import Refusal
 from relaytree.node.forwarding.state import Channel, IncomingLink, NodeState, Upstream
 from relaytree.node.links.wire import LagReport
-from relaytree.node.timing import OVERLAP_DURATION_S, TRIAL_DURATION_S
+from relaytree.node.timing import ADMISSION_PROBE_DURATION_S, OVERLAP_DURATION_S
 
 # The link must lose this share of the moved rate, or of its own rate if that is lower.
 _MIN_LOST_SHARE = 0.3
@@ -38,7 +38,7 @@ class TrunkShortageDetector:
     def has_recent_move(self, link: IncomingLink, now_s: float) -> bool:
         """The moved channels may return to this node over the same trunk, which then looks like a full ingress."""
         move = self._get_move(link, now_s)
-        return move is not None and (move.is_trunk_short or now_s < move.time_s + TRIAL_DURATION_S)
+        return move is not None and (move.is_trunk_short or now_s < move.time_s + ADMISSION_PROBE_DURATION_S)
 
     def can_move(self, link: IncomingLink, now_s: float) -> bool:
         move = self._get_move(link, now_s)
@@ -58,7 +58,7 @@ class TrunkShortageDetector:
         node, move = self._node, self._get_move(link, now_s)
         if move is None or node.overload.is_starved(now_s):
             return
-        if now_s < move.time_s + TRIAL_DURATION_S and link.capacity.is_lagging and link.parser.missing_size:
+        if now_s < move.time_s + ADMISSION_PROBE_DURATION_S and link.capacity.is_lagging and link.parser.missing_size:
             lost_kbps = move.min_link_kbps - link.capacity.compute_recent_rate_kbps()
             # The node's other links could have taken that rate at its own ingress.
             lost_kbps -= max(0.0, self._sum_other_rates_kbps(link) - move.other_links_kbps)
@@ -66,7 +66,7 @@ class TrunkShortageDetector:
                 move.is_trunk_short = True
                 link.capacity.record_load_drop(now_s)
         # The standby returns the rate that it has taken, but the estimator's samples show that loss for longer.
-        if move.is_trunk_short and now_s < move.time_s + 2 * TRIAL_DURATION_S:
+        if move.is_trunk_short and now_s < move.time_s + 2 * ADMISSION_PROBE_DURATION_S:
             link.capacity.capacity_kbps = max(link.capacity.capacity_kbps, move.link_kbps)
         for standby in move.standbys & node.incoming_links.keys() if move.is_trunk_short else ():
             node.send_to_parent(node.incoming_links[standby], LagReport(0, False, node.get_path(link.source)[0]))
