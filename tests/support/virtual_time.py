@@ -2,8 +2,11 @@
 
 import msgspec
 
+from relaytree.testbed.checker.observations import Observations
+from relaytree.testbed.checker.streams import Stream, read_pairs
 from relaytree.testbed.cluster.provisioning import ClusterSettings
 from relaytree.testbed.history.manifest import LoadSettings
+from relaytree.testbed.history.run import read_run_history
 from relaytree.testbed.report import REPORT_FILE_NAME, Report
 from relaytree.testbed.run import RunSettings
 from relaytree.testbed.search.storage import OPTIONS_FILE_NAME
@@ -26,3 +29,19 @@ def play_stored_run(scenario_directory, output_directory) -> Report:
     result = run_command("run", scenario_directory, *options, "--output-directory", output_directory)
     print(result.stdout, result.stderr)
     return msgspec.json.decode((output_directory / REPORT_FILE_NAME).read_bytes(), type=Report)
+
+
+def read_streams(directory) -> list[Stream]:
+    """Return every viewer request of a run, with its frames."""
+    return [stream for pair in read_pairs(Observations(read_run_history(directory))) for stream in pair.streams]
+
+
+def assert_live_after(stream, time_s):
+    """From the scenario time `time_s` until the end of the run, the stream has every frame within the delay bound."""
+    manifest, request = stream.pair.observations.manifest, stream.request
+    deadline_s = manifest.start_time_s + time_s
+    assert request.outcome == "closed", request
+    assert stream.first_frame_time_s <= deadline_s, request
+    assert stream.receive_times_s[-1] >= manifest.end_time_s - stream.pair.delay_bound_s, request
+    assert all(gap.time_s <= deadline_s for gap in request.gaps), request
+    assert stream.is_live[stream.receive_times_s > deadline_s].all(), request
