@@ -4,6 +4,7 @@ import pytest
 from msgspec.structs import replace
 
 from relaytree.model.topology import Node
+from relaytree.testbed.history.manifest import AppliedOperation
 from tests.support.history import START_TIME_S, TOPOLOGY
 
 
@@ -74,6 +75,15 @@ def test_end_instead_of_failover_is_rejected_while_a_majority_runs(history, targ
     del history.events[-2:]  # The backup's grants.
     if target:
         history.add_fault("pause", target, 4, 100)
+    for viewing in (history.east, history.west):
+        viewing.end(5, 6.8)
+    assert history.check() - {"missing_evidence"} == expected
+
+
+@pytest.mark.parametrize(("target", "expected"), [("node:backup", set()), ("trunk:source/west", {"interruption"})])
+def test_only_a_drain_of_the_backup_origin_excuses_a_missing_failover(history, target, expected):
+    del history.events[-2:]  # The backup's grants.
+    history.manifest = replace(history.manifest, operations=(AppliedOperation("drain", target, START_TIME_S),))
     for viewing in (history.east, history.west):
         viewing.end(5, 6.8)
     assert history.check() - {"missing_evidence"} == expected

@@ -67,9 +67,11 @@ def _find_standing_obligation(stream: Stream, outages: tuple[Outage, ...], plan_
 
 def _describe_path(stream: Stream, outages: tuple[Outage, ...], capacity: Capacity) -> str | None:
     pair, observations = stream.pair, stream.pair.observations
-    time_s, drained = stream.request.end_time_s, DrainedResources()
-    if stream.is_refused:  # A drained resource takes no join, but must keep a stream that has no other path.
-        drained = observations.operations.find_drained_resources(stream.request.start_time_s - RECOVERY_LIMIT_S, time_s)
+    time_s = stream.request.end_time_s
+    first_time_s = (stream.request.start_time_s if stream.is_refused else time_s) - RECOVERY_LIMIT_S
+    drained = observations.operations.find_drained_resources(first_time_s, time_s)
+    if not stream.is_refused:  # A drained edge or trunk must save a stream, but a drained origin never takes over.
+        drained = DrainedResources(drained.nodes.intersection(observations.faults.list_origins(pair.channel)))
     edges = [pair.edge]
     if pair.edge in drained.nodes and observations.manifest.load.is_steered:  # It may only redirect.
         edges = [edge for edge in _list_site_edges(pair) if edge not in drained.nodes]
