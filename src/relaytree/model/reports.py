@@ -54,6 +54,8 @@ class NodeReport(msgspec.Struct, omit_defaults=True, tag=True, gc=False):
     slow_sources_ms: dict[int, float] = {}
     # Sources whose links have a growing queue, or that the node avoids because they had one.
     lagging_sources: tuple[int, ...] = ()
+    # By source: the rate to which lasting evidence has limited the admissions on an incoming link.
+    measured_capacities_kbps: dict[int, int] = {}
     # Sources on whose links the node has recently shed running streams.
     shed_sources: tuple[int, ...] = ()
     # Sources whose links are nearly full, and the node itself if it has just stalled. They show how far a shortage has

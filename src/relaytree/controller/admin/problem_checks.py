@@ -103,6 +103,9 @@ def _check_nodes(observations: Observations) -> Iterator[Finding]:
             yield Finding(ProblemKind.EXPIRED_CERTIFICATES, name)
         if report.is_unreachable_by_viewers:
             yield Finding(ProblemKind.UNREACHABLE_EDGES, name)
+        for source, capacity_kbps in report.measured_capacities_kbps.items():
+            link_name = f"{observations.get_node_name(source)}/{name}"
+            yield Finding(ProblemKind.MEASURED_CAPACITY, link_name, detail=f"{capacity_kbps / 1000:.1f} Mbit/s")
         if report.is_overloaded:
             yield Finding(ProblemKind.OVERLOADED_NODES, name)
         if report.viewer_shortage and report.viewer_shortage.has_refused_request:

@@ -57,6 +57,8 @@ class ProblemKind(StrEnum):
     PARTITIONED_NODES = "partitioned_nodes", State.DEGRADED, "edges separated from their site"
     DISCONNECTED_NODES = "disconnected_nodes", State.DEGRADED, "nodes not connected"
     SLOW_RESOURCES = "slow_resources", State.DEGRADED, "avoided as slow"
+    # Other kinds show whether viewers are affected.
+    MEASURED_CAPACITY = "measured_capacity", State.HEALTHY, "links that carry less than declared"
     REPLICA_DOWN = "replica_down", State.DEGRADED, "planners unreachable, recovering or with a stalled disk"
     FRONTEND_DOWN = "frontend_down", State.DEGRADED, "frontends not connected"
     UNRELEASED_CAPACITY = "unreleased_capacity", State.DEGRADED, "reserved above the applied capacity"

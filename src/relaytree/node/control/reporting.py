@@ -1,5 +1,7 @@
 """The node's state as the planner and the status API see it."""
 
+import math
+
 from relaytree.model.admission import compute_link_requirement_kbps, compute_typical_delay_ms
 from relaytree.model.node_plan import NO_NODE
 from relaytree.model.reports import NodeReport
@@ -49,6 +51,8 @@ def create_report(node: NodeState, is_snapshot: bool) -> NodeReport:
         is_closed = link.connection is None and link.connecting_epoch in (None, node.plan.epoch)
         if is_closed and link.row.reserved_kbps > link.row.limit_kbps:
             report.closed_sources.append(source)
+        if (capacity_kbps := link.capacity.measured.get_kbps(now_s)) < math.inf:
+            report.measured_capacities_kbps[source] = round(capacity_kbps)
         if link.is_required and not link.is_reachable:
             report.suspected_sources.append(source)
         if (delay_ms := _measure_delay_ms(link)) > compute_typical_delay_ms(link.row):

@@ -51,7 +51,8 @@ class BottleneckDetector:
         self._token_wait_end_s = now_s + HEARTBEAT_INTERVAL_S
 
     def record_sample(self, received_size: int, lag_s: float, now_s: float) -> None:
-        waits, self._max_wait_s = (self._wait_count, self._wait_s, self._max_wait_s), 0.0
+        max_wait_s = max(self._max_wait_s, now_s - self._partial_read_time_s)
+        waits, self._max_wait_s = (self._wait_count, self._wait_s, max_wait_s), 0.0
         self._samples.appendleft(_Sample(now_s, received_size * KBIT_PER_BYTE, lag_s, *waits))
         while self._samples[-1].time_s < now_s - _RETENTION_S:
             self._samples.pop()

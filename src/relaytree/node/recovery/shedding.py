@@ -118,6 +118,8 @@ class LoadShedder:
             if (bottleneck_kbps := link.bottleneck.measure_capacity_kbps()) < load_kbps:
                 capacity.measured.record_limit(bottleneck_kbps, now_s)
                 self._excesses_kbps[link] = load_kbps - bottleneck_kbps
+            elif _has_lost_limit(link, now_s):
+                capacity.measured.record_carried_rate(math.inf)
             capacity.record_sample(link.received_size, lag_s, load_kbps, now_s)
             total_kbps += load_kbps
             if capacity.has_queue or link in self._excesses_kbps:
@@ -297,6 +299,15 @@ class LoadShedder:
 
     def _get_join_time_s(self, upstream: Upstream) -> float:
         return self._join_times_s.get(upstream.channel.index, -math.inf)
+
+
+def _has_lost_limit(link: IncomingLink, now_s: float) -> bool:
+    """Return whether bursts far above the measured capacity of `link` arrive whole."""
+    return (
+        (capacity_kbps := link.capacity.measured.get_kbps(now_s)) < math.inf
+        and not link.bottleneck.has_split_messages(now_s)
+        and link.bottleneck.has_headroom(capacity_kbps, now_s)
+    )
 
 
 def _is_replaced(upstream: Upstream, now_s: float) -> bool:
