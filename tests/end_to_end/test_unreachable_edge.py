@@ -56,11 +56,19 @@ async def test_edge_behind_a_dead_proxy_is_avoided_and_reported_until_the_proxy_
     async def is_served_by(port: int) -> bool:
         return await watch_channel(other_edge) == port
 
+    async def reports_unreachable_edges(*expected_names: str) -> bool:
+        statuses = [await deployment.fetch_document(name, "/v1/cluster") for name in deployment.planners]
+        status = next(filter(None, statuses), None)
+        names = status and {problem["kind"]: problem["names"] for problem in status["problems"]}
+        return names is not None and tuple(names.get("unreachable_edges", ())) == expected_names
+
     with contextlib.closing(Deployment(tmp_path)) as deployment:
         await start_deployment(deployment)
         async with deployment.publish_frames("origin", "news"):
             other_edge, home_edge = await wait_until(find_redirecting_edge, 30)
             async with deployment.watch_without_gaps(home_edge, "news"):
                 await wait_until(lambda: is_served_by(int(deployment.get_url(other_edge).rpartition(":")[2])))
+                await wait_until(lambda: reports_unreachable_edges(home_edge))
                 with contextlib.closing(await start_proxy(deployment, home_edge)):
                     await wait_until(lambda: is_served_by(PROXY_PORTS[home_edge]), 30)
+                    await wait_until(reports_unreachable_edges)
