@@ -11,7 +11,7 @@ from aiohttp import web
 from aiohttp.test_utils import RawTestServer
 
 from relaytree.client import Client, RequestError
-from relaytree.model.records import GapPayload, RecordKind, encode_record
+from relaytree.model.records import GapPayload, LatePayload, RecordKind, encode_record
 from tests.support.waiting import wait_until
 
 MOVE_RECORD = encode_record(RecordKind.MOVE)
@@ -29,7 +29,7 @@ async def start_stream(request, data: bytes) -> web.StreamResponse:
 
 
 @asynccontextmanager
-async def follow_scripted_edge(*handlers, silence_timeout_s=None):
+async def follow_scripted_edge(*handlers, silence_timeout_s=None, **options):
     """Yield `follow_channel` at a server that answers each request with the next of `handlers`."""
     remaining_handlers = iter(handlers)
 
@@ -39,7 +39,9 @@ async def follow_scripted_edge(*handlers, silence_timeout_s=None):
     async with (
         RawTestServer(handle_request) as server,
         Client("token", silence_timeout_s=silence_timeout_s) as client,
-        aclosing(client.follow_channel([f"http://{server.host}:{server.port}"], "news", is_steered=True)) as records,
+        aclosing(
+            client.follow_channel([f"http://{server.host}:{server.port}"], "news", is_steered=True, **options)
+        ) as records,
         asyncio.timeout(20),
     ):
         yield records
@@ -88,6 +90,21 @@ async def test_stream_continues_if_its_move_fails(status):
 
     async with follow_scripted_edge(send_stream, refuse_move) as records:
         assert [(await anext(records)).sequence for _ in range(10)] == list(range(1, 11))
+
+
+async def test_late_records_reach_the_callback_in_order_and_are_not_yielded():
+    async def send_late_stream(request):
+        late_record = encode_record(RecordKind.LATE, msgspec.json.encode(LatePayload(True, 950)))
+        return await start_stream(request, encode_frames(1) + late_record + encode_frames(2))
+
+    async def send_timely_stream(request):
+        return await start_stream(request, encode_frames(3))
+
+    events = []
+    async with follow_scripted_edge(send_late_stream, send_timely_stream, on_late=events.append) as records:
+        while 3 not in events:
+            events.append((await anext(records)).sequence)
+    assert events == [1, LatePayload(True, 950), 2, LatePayload(False, 0), 3]
 
 
 async def test_overlap_of_the_two_streams_of_a_move_is_yielded_once():

@@ -149,7 +149,7 @@ def check_pauses(request: Request, timeline: Timeline) -> Iterator[Violation]:
         deadline_s = compute_resume_deadline(request, timeline, pause)
         if request.rows["time_s"][0] < pause.start_time_s and deadline_s < request.close_time_s:
             times_s = np.r_[
-                request.rows["time_s"][request.rows["kind"] != KEEPALIVE], select_idle_times(request, timeline)
+                request.rows["time_s"][request.rows["kind"] < KEEPALIVE], select_idle_times(request, timeline)
             ]
             if not ((pause.end_time_s - SIGNAL_LAG_S < times_s) & (times_s <= deadline_s)).any():
                 message = f"no frame, gap marker or end within {deadline_s - pause.end_time_s:.2f} s of resuming"
@@ -234,7 +234,7 @@ def check_relay_repair(request: Request, timeline: Timeline) -> Iterator[Violati
         for time_s in loss_times_s[(loss_times_s > start_s) & (loss_times_s < end_s) & (nearby_count == 1)][:1]:
             message = f"frames were lost after the kill of {kill.processes[0]}; {request.error}"
             yield create_violation("relay_repair", time_s, request, message)
-        times_s = request.rows["time_s"][request.rows["kind"] != GAP]
+        times_s = request.rows["time_s"][np.isin(request.rows["kind"], (FRAME, END, KEEPALIVE))]
         stalls_s = np.diff(times_s) * (times_s[1:] > start_s) * (times_s[:-1] < end_s)
         is_published = timeline.get_longest_silence_s(request.channel, start_s - 1, end_s) < PUBLISHER_SILENCE_S
         if nearby_count == 1 and is_published and stalls_s.max(initial=0) > MAX_RELAY_STALL_S:

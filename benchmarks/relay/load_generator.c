@@ -23,14 +23,14 @@ enum Phase { WARM_UP, MEASUREMENT, PHASE_COUNT };
 enum { SINK_COUNT = 2, BUFFER_SIZE = 1 << 19, BIN_COUNT = 200000, BIN_NS = 10000 };
 enum { FRAMES_PER_S = 30, FRAMES_PER_KEYFRAME = 60, DRAIN_TIMEOUT_S = 3 };
 enum { LINK_FRAME = 0, LINK_FRAGMENT = 1, LINK_LIVE_FRAGMENT = 3 };
-enum { RECORD_FRAME = 0, RECORD_KEEPALIVE = 3, RTMP_VIDEO = 9 };
+enum { RECORD_FRAME = 0, RECORD_KEEPALIVE = 3, RECORD_LATE = 5, RTMP_VIDEO = 9 };
 #define NS_PER_S 1000000000ull
 #define FIRST_SEQUENCE (1ull << 32)
 #define FIRST_WATERMARK (2ull << 32)
 #define PACKED __attribute__((packed))
 
 typedef struct PACKED { uint8_t kind, flags; uint32_t length; uint64_t sequence, origin_time_us; } RecordHeader;
-typedef struct PACKED { uint8_t kind; uint16_t channel; uint64_t watermark; RecordHeader record; } LinkHeader;
+typedef struct PACKED { uint8_t kind; uint16_t channel; uint64_t watermark, ingest_time_us; RecordHeader record; } LinkHeader;
 typedef struct PACKED { LinkHeader frame; uint32_t offset, size; } FragmentHeader;
 /* A payload begins and ends with the same stamp. */
 typedef struct PACKED { uint32_t channel, size; uint64_t number, scheduled_ns; } Stamp;
@@ -141,7 +141,7 @@ static Message parse_http_chunk(Sink *sink, Subscriber *subscriber, const char *
         const RecordHeader *header = (const RecordHeader *)record;
         if (header->kind == RECORD_FRAME)
             verify_payload(sink, subscriber, record + sizeof *header, be32toh(header->length), now_ns);
-        else if (header->kind != RECORD_KEEPALIVE)
+        else if (header->kind != RECORD_KEEPALIVE && header->kind != RECORD_LATE)
             errx(1, "a viewer received a gap or the end of its stream");
         record += sizeof *header + be32toh(header->length);
     }
@@ -203,7 +203,8 @@ static size_t encode_header(char *output, const Stamp *stamp, int is_keyframe) {
     }
     RecordHeader record = {RECORD_FRAME, is_keyframe, htobe32(stamp->size), htobe64(FIRST_SEQUENCE + stamp->number),
                            htobe64(read_clock_ns(CLOCK_REALTIME) / 1000)};
-    *(LinkHeader *)output = (LinkHeader){LINK_FRAME, htobe16(stamp->channel), htobe64(FIRST_WATERMARK + stamp->number), record};
+    *(LinkHeader *)output = (LinkHeader){LINK_FRAME, htobe16(stamp->channel), htobe64(FIRST_WATERMARK + stamp->number),
+                                         htobe64(read_clock_ns(CLOCK_MONOTONIC) / 1000), record};
     return sizeof(LinkHeader);
 }
 

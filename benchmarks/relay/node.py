@@ -176,7 +176,9 @@ class NodeEnvironment:
 
     def _create_keepalive(self, channel: int) -> wire.Keepalive:
         watermark = next(self._watermarks)
-        return wire.Keepalive(channel, watermark, watermark, LAST_SEQUENCE, True, LAST_SEQUENCE)
+        return wire.Keepalive(
+            channel, watermark, watermark, LAST_SEQUENCE, True, LAST_SEQUENCE, send_time_ms=int(1000 * time.monotonic())
+        )
 
     # Children and viewers.
 

@@ -31,6 +31,7 @@ from relaytree.model.records import (
     KEYFRAME_FLAG,
     RECORD_HEADER,
     GapPayload,
+    LatePayload,
     Record,
     RecordKind,
     RecordParser,
@@ -80,6 +81,10 @@ class _StreamOptions(NamedTuple):
 
 def decode_gap(record: Record) -> GapPayload:
     return msgspec.json.decode(record.payload, type=GapPayload)
+
+
+def decode_late(record: Record) -> LatePayload:
+    return msgspec.json.decode(record.payload, type=LatePayload)
 
 
 def decode_end(record: Record) -> Refusal:
@@ -332,11 +337,13 @@ class Client:
         after: int | None = None,
         start_at_keyframe: bool = False,
         is_steered: bool = False,
+        on_late: Callable[[LatePayload], None] = lambda lateness: None,
     ) -> AsyncGenerator[Record, None]:
         """Yield frame and gap records without end, each sequence number once and in order.
 
         After an end record, a refusal or a network failure, resume at the next of `edge_urls`. After a silence or an
         invitation to move, do so too, but keep the present stream until the next one is open.
+        Call `on_late` before the first frame that exceeds the delay bound, and before the next one that does not.
         Raise `RequestError` only for errors that a retry cannot correct, such as an unknown channel or token.
         """
         if not edge_urls:
@@ -346,7 +353,7 @@ class Client:
         failover_delay_s = _FAILOVER_SILENCE_SHARE * silence_timeout_s if silence_timeout_s else None
         open_subscription = partial(self._open_subscription, options)
         follower = _ChannelFollower(open_subscription, self._resolver, edge_urls, after, failover_delay_s)
-        async with aclosing(follower.generate_records()) as records:
+        async with aclosing(follower.generate_records(on_late)) as records:
             async for record in records:
                 yield record
 
@@ -405,18 +412,25 @@ class _ChannelFollower:
         self._unreachable_target_urls: set[str] = set()  # Of the redirects since the latest stream began.
         self._fallback_request_count = 0  # This many further requests avoid a redirect.
 
-    async def generate_records(self) -> AsyncGenerator[Record, None]:
+    async def generate_records(self, on_late: Callable[[LatePayload], None]) -> AsyncGenerator[Record, None]:
+        was_late = False
         try:
             while True:
                 subscription = await self._finish_move() or await self._retry_requests()
-                has_progressed, self._failed_url = False, None
+                has_progressed, self._failed_url, lateness = False, None, LatePayload(False, 0)
                 with closing(subscription), suppress(*_NETWORK_ERRORS):
                     while records := await self._read_records(subscription):
                         should_move = any(record.kind == RecordKind.MOVE for record in records)
                         has_move_without_after = self._after is None and self._move_task is not None
-                        for new_record in filter(None, map(self._accept_record, records)):
-                            has_progressed = True
-                            yield new_record
+                        for record in records:
+                            if record.kind == RecordKind.LATE:
+                                lateness = decode_late(record)
+                            if lateness.is_late != was_late:
+                                was_late = lateness.is_late
+                                on_late(lateness)
+                            if (new_record := self._accept_record(record)) is not None:
+                                has_progressed = True
+                                yield new_record
                         if has_move_without_after and self._after is not None:  # It may start above `_after` + 1.
                             await self._cancel_move()
                             should_move = True

@@ -67,7 +67,7 @@ class Broadcast:
             client.subscribe(self.cluster.urls[edge], CHANNEL.name) as subscription,
         ):
             async for record in subscription:
-                if record.kind != RecordKind.KEEPALIVE:
+                if record.kind not in (RecordKind.KEEPALIVE, RecordKind.LATE):
                     self.records[edge].append((time.monotonic(), record))
 
     async def assert_takeover(self, origin: str, expected_gap_count: int) -> None:

@@ -252,13 +252,3 @@ def test_buffered_resume_on_a_full_trunk_is_served_within_two_seconds():
     resumed_sinks.append(sinks[0])
     network.run_for(0.6 + RECOVERY_BOUND_S)
     assert resumed_sinks[-1].frame_count > 0
-
-
-@pytest.mark.xfail(reason="K34")
-def test_stream_over_busy_hosts_is_on_time_or_refused():
-    cluster = start_cluster([1] * 6, create_chain(6, delay_ms=30))
-    for node in range(1, 7):
-        cluster.network.slow_process(node, level=0.3, period_s=0.09 + 0.003 * node, duration_s=8.0)
-    sinks = cluster.add_viewers(0, 6)
-    cluster.network.run_for(8.0)
-    assert list_late_times_s(sinks) == []

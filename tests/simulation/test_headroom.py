@@ -62,7 +62,7 @@ def test_scene_change_that_doubles_the_frame_sizes_delays_no_keyframe(tmp_path):
     assert simulate_scenario(scenario, settings).late_frame_pair_count == 0
 
 
-@pytest.mark.xfail(reason="K21", strict=True)
+@pytest.mark.xfail(reason="K22", strict=True, raises=AssertionError)
 def test_streams_that_cut_their_gops_short_together_are_on_time():
     channels = [Channel(f"c{index}", 0, 4000, 25, 2, 20) for index in range(80)]
     topology = create_topology([1], [create_trunk(0, 1, delay_ms=100, capacity_mbps=10_000)], channels, {0: 10_000})

@@ -1,6 +1,7 @@
 """A data plane without links, for tests of the HTTP API: the test decides what arrives, and when."""
 
 import asyncio
+import time
 from collections.abc import AsyncIterator
 from contextlib import asynccontextmanager
 from dataclasses import dataclass
@@ -8,11 +9,13 @@ from dataclasses import dataclass
 from relaytree.model.control_messages import Confirmation
 from relaytree.model.node_plan import Directory, NodePlan, NodeUpdate, encode_directory
 from relaytree.model.rate_requests import Purpose
-from relaytree.model.records import KEYFRAME_FLAG, RecordKind, encode_record
+from relaytree.model.records import KEYFRAME_FLAG
 from relaytree.model.refusal import Refusal
 from relaytree.model.sizing import Descriptor
 from relaytree.model.topology import Channel, Node
-from relaytree.node.interface import RECORD_OFFSET, ChannelListener, NodeCounters, NodeStatus, read_origin_time_us
+from relaytree.node.interface import RECORD_OFFSET, ChannelListener, NodeCounters, NodeStatus
+from relaytree.node.links.wire import encode_frame
+from relaytree.node.origin_clocks import OriginClocks
 from relaytree.node.requests import get_unready_reason
 from relaytree.node.server import NodeApi
 from relaytree.node.workers.pool import WorkerPool
@@ -32,8 +35,11 @@ _DIRECTORY = Directory((Node("origin-1", 0, "origin", 1000), Node("edge-1", 1, "
 _BUFFERED_FRAME_COUNT = 90
 
 
-def create_frame(sequence: int, origin_time_us: int, payload: bytes = b"", flags: int = 0) -> bytes:
-    return bytes(RECORD_OFFSET) + encode_record(RecordKind.FRAME, payload, flags, sequence, origin_time_us)
+def create_frame(
+    sequence: int, origin_time_us: int, payload: bytes = b"", flags: int = 0, ingest_time_s: float | None = None
+) -> bytes:
+    ingest_time_s = time.monotonic() if ingest_time_s is None else ingest_time_s
+    return encode_frame(0, 0, flags, sequence, origin_time_us, payload, round(1e6 * ingest_time_s))
 
 
 class FakeDataPlane:
@@ -42,7 +48,7 @@ class FakeDataPlane:
     def __init__(self, name: str, child: "FakeDataPlane | None" = None) -> None:
         self.plan = NodePlan(name)
         self.plan.apply_update(NodeUpdate(1, "hash", None, directory=encode_directory(_DIRECTORY)))
-        self.child = child
+        self.child, self.clocks = child, OriginClocks()
         self.listener: ChannelListener | None = None
         self.viewer_count = 0
         self.frames: dict[int, bytes] = {}
@@ -68,7 +74,7 @@ class FakeDataPlane:
 
     def send_keepalive(self) -> None:
         if self.child is not None and self.child.listener is not None:
-            self.child.listener.handle_keepalive(self.last_sequence, self.has_publisher)
+            self.child.listener.handle_keepalive(self.last_sequence, self.has_publisher, time.monotonic())
 
     def is_ready(self) -> bool:
         return self.plan.epoch is not None
@@ -113,9 +119,6 @@ class FakeDataPlane:
     def is_newest_sequence(self, channel: int, sequence: int) -> bool:
         return sequence >= self.announced_sequence
 
-    def is_moving(self, channel: int) -> bool:
-        return False
-
     def is_frame_demoted(self, channel: int, sequence: int) -> bool:
         return sequence in self.demoted_sequences and sequence in self.get_buffered_frames(channel)
 
@@ -135,8 +138,8 @@ class FakeDataPlane:
     def find_expiry_time_s(self, channel: int, sequence: int) -> float | None:
         return None
 
-    def get_clock_steps_us(self, channel: int) -> dict[int, int]:
-        return {}
+    def get_origin_clocks(self, channel: int) -> OriginClocks:
+        return self.clocks
 
     def find_retained_sequences(self, channel: int) -> range:
         return range(0)
@@ -148,7 +151,9 @@ class FakeDataPlane:
         assert self.listener is not None
         self.replay_requests.append(first_sequence - 1)
         if purpose is Purpose.RESUME and first_sequence in self.parent_frames:
-            self._announced_times_us[first_sequence] = read_origin_time_us(self.parent_frames[first_sequence])
+            self._announced_times_us[first_sequence] = self.clocks.read_ingest_time_us(
+                self.parent_frames[first_sequence]
+            )
 
     def get_overload(self, channel: int | None = None) -> Refusal | None:
         return self.overload
@@ -175,6 +180,9 @@ class FakeDataPlane:
             source.record_sequence(self.last_sequence)
         self.child.receive_frame(self.last_sequence, create_frame(self.last_sequence, origin_time_us, payload, flags))
         return self.last_sequence
+
+    def can_drain_backlog(self, channel: int, size_bytes: int) -> bool:
+        return True
 
     def discard_waiting_frames(self, channel: int, source) -> None:
         """No frame waits."""

@@ -101,6 +101,7 @@ class History:
         self.send_times_s = np.arange(-1, DURATION_S + 1, FRAME_PERIOD_S).tolist()
         self.connections = [PublisherConnection(0, 0, START_TIME_S - 5, START_TIME_S + DURATION_S + 1)]
         self.backup_frame_numbers = ()
+        self.has_late_records = False
         self.lag_samples = [(time_s, 0.001) for time_s in np.arange(0, DURATION_S, 0.05)]
         self.link_records = [
             (parent, child, 5000, time_s, time_s + 0.001) for parent, child in TREE for time_s in self.send_times_s
@@ -199,7 +200,7 @@ class History:
         for process in {event.process for event in self.events}:
             events = sorted((event for event in self.events if event.process == process), key=lambda each: each.time_s)
             manifest.get_event_log_path(directory, process).write_bytes(msgspec.json.Encoder().encode_lines(events))
-        worker = WorkerHistory([viewing.request for viewing in self.viewings], self.connections)
+        worker = WorkerHistory([viewing.request for viewing in self.viewings], self.connections, self.has_late_records)
         write_json_file(get_worker_history_path(directory, "worker"), worker)
         published_rows = [
             (

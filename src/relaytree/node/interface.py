@@ -5,50 +5,24 @@ No callback runs inside `watch_channel`, `unwatch_channel` or `request_replay`, 
 """
 
 import math
-import struct
 from collections.abc import Callable, Mapping
 from typing import Protocol
 
 import msgspec
 
 from relaytree.model.node_plan import NodePlan, NodeUpdate
-from relaytree.model.origin_assignment import EPOCH_SHIFT
 from relaytree.model.rate_requests import Purpose
 from relaytree.model.refusal import Refusal
 from relaytree.model.reports import NodeReport
 from relaytree.model.sizing import Descriptor
+from relaytree.node.origin_clocks import OriginClocks
 
 Buffer = bytes | memoryview
 
 # A *frame* is a link message that never changes. If it is a view, it keeps a whole block of `receive_arena` in memory,
 # so nothing may hold it much longer than the replay buffer does. From this offset it is a complete record of the frames
 # API, so `memoryview(frame)[RECORD_OFFSET:]` can be written to a viewer unchanged.
-RECORD_OFFSET = 11
-
-ORIGIN_TIME = struct.Struct("!Q")
-ORIGIN_TIME_OFFSET = RECORD_OFFSET + 14
-_COUNTERS = struct.Struct("!3xQ6xQ")  # The watermark and the sequence number.
-
-
-def read_origin_time_us(frame: Buffer) -> int:
-    origin_time_us: int = ORIGIN_TIME.unpack_from(frame, ORIGIN_TIME_OFFSET)[0]
-    return origin_time_us
-
-
-def read_origin_epoch(frame: Buffer) -> int:
-    """Return a number that rises at each change of the origin. A handover raises only the watermark."""
-    counters: tuple[int, int] = _COUNTERS.unpack_from(frame)
-    return max(counters) >> EPOCH_SHIFT
-
-
-def sum_clock_steps_us(steps_us: Mapping[int, int], last_sequence: int) -> int:
-    """Return the sum of `DataPlane.get_clock_steps_us` up to frame `last_sequence`."""
-    return sum(step_us for sequence, step_us in steps_us.items() if sequence <= last_sequence)
-
-
-def read_adjusted_time_us(frame: Buffer, steps_us: Mapping[int, int]) -> int:
-    """Return the origin time that `frame` would have without `steps_us`, for comparison with other frames."""
-    return read_origin_time_us(frame) + sum_clock_steps_us(steps_us, _COUNTERS.unpack_from(frame)[1])
+RECORD_OFFSET = 19
 
 
 class ChannelListener(Protocol):
@@ -63,8 +37,8 @@ class ChannelListener(Protocol):
     def handle_frame(self, sequence: int, frame: Buffer) -> None:
         """Take a frame that is new to the node. Replayed frames arrive after frames with higher sequence numbers."""
 
-    def handle_keepalive(self, last_sequence: int, has_publisher: bool) -> None:
-        """The path from the origin works, and the channel has no frame above `last_sequence`."""
+    def handle_keepalive(self, last_sequence: int, has_publisher: bool, send_time_s: float) -> None:
+        """At `send_time_s` on this node's clock, the channel had no frame above `last_sequence`."""
 
     def set_pacing_wait(self, wait_ms: int) -> None:
         """The next frames have waited for `wait_ms` in a catch-up. That part of their delay is no sign of a fault."""
@@ -105,7 +79,7 @@ class FrameSource(msgspec.Struct, eq=False):
     start_time_s: float = -math.inf  # On the monotonic clock. None of its frames reached the machine earlier.
     takeover_time_s: float = -math.inf  # When its retained frames were last published. The caller sets it.
     stall_time_s: float = math.inf  # Without another frame, it counts as stalled from then on. The caller sets it.
-    clock_read_time_s: float = math.inf  # Just before the latest frame's origin time was read. The caller sets it.
+    arrival_time_s: float = math.inf  # Of the frame that is being published, if it is earlier. The caller sets it.
     waiting_count: int = 0
     numbered_count: int = 0
     last_sequence: int | None = None
@@ -213,9 +187,6 @@ class DataPlane(Protocol):
         Only then does the node obtain every later frame. It may give up those that preceded a recovery.
         """
 
-    def is_moving(self, channel: int) -> bool:
-        """Return whether a working former parent still sends the frames that precede those of the new one."""
-
     def is_frame_demoted(self, channel: int, sequence: int) -> bool:
         """Return whether frame `sequence` is buffered and is stale or excess, so that it has low priority on links."""
 
@@ -238,10 +209,10 @@ class DataPlane(Protocol):
         """Return the frames below the replay limit that a resume can request, such as those of the former origin."""
 
     def get_announced_times_us(self, channel: int) -> Mapping[int, int]:
-        """Return by sequence number the origin times that the parent has sent for the first frames of resumes."""
+        """Return by sequence number the ingest times that the parent has sent for the first frames of resumes."""
 
-    def get_clock_steps_us(self, channel: int) -> Mapping[int, int]:
-        """Return the backward steps of the origin's wall clock, by the sequence number of the next frame."""
+    def get_origin_clocks(self, channel: int) -> OriginClocks:
+        """Return a live view, which is valid until `unwatch_channel`."""
 
     def get_handover_time_s(self, channel: int) -> float:
         """Return when the node learned that the former origin stops. The assignment must have a `last_sequence`."""
@@ -280,8 +251,11 @@ class DataPlane(Protocol):
         """Number and forward a frame; return its sequence number. Requires `plan.can_publish(channel)`.
 
         A frame above `plan.get_envelope(channel)` first waits until the links can carry it, so that it delays no other
-        channel. Its number is final once `source` has it, and its origin time is then the end of the wait.
+        channel. Its number is final once `source` has it.
         """
+
+    def can_drain_backlog(self, channel: int, size_bytes: int) -> bool:
+        """Return False if a burst of `size_bytes` is known to keep some stream late until it ends."""
 
     def discard_waiting_frames(self, channel: int, source: FrameSource) -> None:
         """Number no further frame of a publisher that gets an error, except for one that is partly sent."""

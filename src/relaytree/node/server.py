@@ -74,6 +74,7 @@ class NodeApi:
         report.has_expired_certificate = self._server.has_expired_certificate()
         self._subscriptions.capacity.record_connection_refusals(self._server.get_error_count("connection_limit"))
         report.is_unreachable_by_viewers = self._subscriptions.arrivals.is_unreachable(time.monotonic())
+        report.late_delays_ms = self._subscriptions.collect_late_delays_ms()
         report.viewer_shortage = self._subscriptions.capacity.find_shortage()
         self._recent_failures.record_stalls(self._publishing.publications)
         self._recent_failures.complete_report(report)
@@ -131,6 +132,7 @@ class NodeApi:
         status, subscriptions = self._data_plane.get_status(), self._subscriptions
         channels, links, pool = status.channels.values(), status.links, self._pool
         batching_s = max(worker.load.batching_s for worker in pool.list_workers())
+        late_channel_count = len(subscriptions.collect_late_delays_ms())
         gauges = [
             ("ready", "1 if the node can serve requests.", self._data_plane.is_ready()),
             ("epoch", "The adopted epoch, or 0.", status.epoch or 0),
@@ -139,6 +141,7 @@ class NodeApi:
             ("child_subscriptions", "Subscriptions of overlay children.", sum(len(c.children) for c in channels)),
             ("viewers", "Viewers that open subscriptions stand for.", sum(c.viewer_count for c in channels)),
             ("subscriptions", "Open viewer requests.", len(subscriptions.subscriptions)),
+            ("late_channels", "Watched channels whose frames exceed their delay bound.", late_channel_count),
             ("viewer_workers", "Worker processes.", len(pool.processes)),
             ("viewer_free_ratio", "The share of the viewer capacity that is free.", subscriptions.get_free_share()),
             ("viewer_batching_seconds", "How long the busiest worker may hold a frame.", batching_s),

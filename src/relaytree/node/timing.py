@@ -55,6 +55,16 @@ JOIN_REPORT_DELAY_S = CYCLE_PROBE_INTERVAL_S
 MIN_RETRY_DELAY_S = 2 * CHECK_INTERVAL_S
 MAX_RETRY_DELAY_S = RECOVERY_BOUND_S / 5
 
+# Lateness without a fault. See journal/frame-age.md.
+
+# No stream is late for longer, and a sender abandons a backlog that has been late for this long.
+MAX_LATE_DURATION_S = 5 * RECOVERY_BOUND_S
+LATE_STREAM_TIMEOUT_S = MAX_LATE_DURATION_S - RESPONSE_MARGIN_S
+# A period of lateness ends once every frame has been timely for this long.
+STABLE_DELAY_DURATION_S = RECOVERY_BOUND_S / 4
+# Requests wait for the end of a period of lateness until it has lasted this long, and are then refused.
+LATE_REFUSAL_DELAY_S = RECOVERY_BOUND_S / 2
+
 # Changes of the publisher or the origin.
 
 # A takeover waits for a keyframe that is due within this time. A replay from the previous one would take as long.

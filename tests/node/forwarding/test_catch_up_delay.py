@@ -5,7 +5,7 @@ import random
 import pytest
 from msgspec.structs import replace
 
-from tests.support.forwarding.checks import DELAY_BOUND_S
+from tests.support.forwarding.checks import DELAY_BOUND_S, assert_late_then_ended
 from tests.support.forwarding.publishers import VIDEO, RelayChain, add_stall, create_pictures, vary_sizes
 
 CHANNEL = replace(VIDEO, bitrate_kbps=4000)
@@ -80,11 +80,10 @@ def test_low_frame_rate_is_no_stall_once_it_is_measured():
 def test_rate_request_during_a_stall_keeps_the_timeout_of_a_full_link(stall_s):
     chain = RelayChain(2, [20.0, 20.0, 1.03, 20.0])
     near_sink = chain.overlay.add_viewer(2)
-    chain.schedule_input(0, {"main": add_stall(create_pictures(VIDEO, 11), 2.1, stall_s)})
-    chain.schedule_pictures(1, create_pictures(VIDEO, 11, phase=20))
-    chain.network.run_for(2.1 + stall_s + 2.5)
-    assert (chain.sinks[0].gaps, chain.sinks[0].refusal.reason) == ([], "capacity")
-    chain.network.run_for(6)
+    chain.schedule_input(0, {"main": add_stall(create_pictures(VIDEO, 17), 2.1, stall_s)})
+    chain.schedule_pictures(1, create_pictures(VIDEO, 17, phase=20))
+    chain.network.run_for(18)
+    assert_late_then_ended(chain.sinks[0])
     chain.sinks[0] = near_sink
     chain.assert_complete_delivery()
     assert max(chain.get_max_delay_s(0), chain.get_max_delay_s(1)) < DELAY_BOUND_S

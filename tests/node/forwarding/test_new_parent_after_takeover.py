@@ -6,6 +6,7 @@ import pytest
 from relaytree.model.scenario import DEMAND_DTYPE, Scenario
 from relaytree.node.ingest.channel_input import TAKEOVER_TIMEOUT_S
 from relaytree.node.interface import FrameSource
+from relaytree.node.timing import LATE_STREAM_TIMEOUT_S
 from relaytree.testbed.video.settings import VideoSettings
 from tests.support.forwarding.cluster import SimulatedCluster
 from tests.support.planning import create_channel, create_topology, create_trunk
@@ -38,14 +39,14 @@ def test_loss_of_the_gateway_ends_no_stream(delay_s, edges, is_graceful):
     cluster = TakeoverCluster(Scenario(topology, np.empty(0, DEMAND_DTYPE)), VideoSettings(seed=1), 0.0)
     network, requests = cluster.network, {edge: cluster.add_viewers(0, edge, delay_s=2.0) for edge in edges}
     network.run_for(8.0)
-    cluster.takeover_time_s = network.now_s + TAKEOVER_TIMEOUT_S
+    takeover_time_s = cluster.takeover_time_s = network.now_s + TAKEOVER_TIMEOUT_S
     network.run_for(TAKEOVER_TIMEOUT_S + delay_s)
     gateway = next(each for each in network.processes[1:] if each.core.state.channels[0].active.link.source == 0)
     if is_graceful:
         gateway.core.start_draining()
         network.run_for(1.0)
     cluster.kill_nodes([gateway.node])
-    network.run_for(12.0)
+    network.run_until(takeover_time_s + LATE_STREAM_TIMEOUT_S)
     sinks = [sinks[0] for edge, sinks in requests.items() if edge != gateway.node]
     assert [(sink.gaps, sink.refusal) for sink in sinks] == [([], None)] * len(sinks)
     assert min(sink.frame_time_s for sink in sinks) > network.now_s - 0.4

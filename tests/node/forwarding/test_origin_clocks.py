@@ -41,9 +41,7 @@ def test_backward_step_among_lost_frames_ends_no_stream(batch_size, outage_durat
     assert time_s > network.now_s - 0.3 and time_s - send_time_s < CHANNEL.delay_bound_ms / 1000
 
 
-@pytest.mark.parametrize(
-    "step_s", [0, pytest.param(-0.7, marks=pytest.mark.xfail(reason="K35", raises=AssertionError))]
-)
+@pytest.mark.parametrize("step_s", [0, -0.7])
 def test_backward_step_in_an_outage_of_one_second_ends_no_stream_of_short_batches(step_s):
     test_backward_step_among_lost_frames_ends_no_stream(3, 1.0, step_s)
 

@@ -6,7 +6,7 @@ from functools import partial
 import msgspec
 import pytest
 
-from relaytree.node.interface import read_origin_time_us
+from relaytree.node.links.wire import FRAME_HEADER
 from tests.support.forwarding.checks import DELAY_BOUND_S
 from tests.support.forwarding.overloads import Metros
 from tests.support.forwarding.publishers import VIDEO, RelayChain, add_stall, create_pictures, vary_sizes
@@ -105,7 +105,9 @@ def test_origin_time_is_the_arrival_so_that_delay_metrics_include_the_wait():
     start_publishers(chain, add_stall(create_pictures(VIDEO, 5), 2.1, 1.5), 5)
     chain.network.run_for(6)
     frames, published = chain.overlay.get_process(4).core.get_buffered_frames(0), chain.overlay.published[0]
-    offsets_s = [read_origin_time_us(frame) / 1e6 - published[sequence][0] for sequence, frame in frames.items()]
+    offsets_s = [
+        FRAME_HEADER.unpack_from(frame)[-1] / 1e6 - published[sequence][0] for sequence, frame in frames.items()
+    ]
     assert chain.get_max_delay_s(0) > 1 and max(offsets_s) - min(offsets_s) < 0.001
 
 

@@ -7,7 +7,7 @@ import pytest
 
 from relaytree.model.refusal import Refusal
 from relaytree.node.interface import FrameSource
-from tests.support.forwarding.checks import DELAY_BOUND_S
+from tests.support.forwarding.checks import DELAY_BOUND_S, LATENESS_BOUND_S, assert_late_then_ended
 from tests.support.forwarding.publishers import VIDEO, RelayChain, add_stall, create_pictures, vary_sizes
 
 EMPTY, FULL = [20.0] * 4, [20.0, 20.0, 1.03, 20.0]
@@ -79,7 +79,7 @@ def test_stream_that_a_link_can_never_carry_ends_only_behind_that_link():
     near_sink = chain.overlay.add_viewer(1)
     pictures = [each._replace(size_bytes=2 * each.size_bytes) for each in create_pictures(VIDEO, 26)]
     run_beside_other_channels(chain, pictures, 27)
-    assert (chain.sinks[0].gaps, chain.sinks[0].refusal.reason) == ([], "capacity")
+    assert_late_then_ended(chain.sinks[0])
     assert [(sink.gaps, sink.refusal) for sink in (near_sink, chain.sinks[1])] == [([], None)] * 2
     assert chain.get_max_delay_s(1) < DELAY_BOUND_S
 
@@ -89,19 +89,25 @@ def test_stream_that_a_link_can_never_carry_ends_only_behind_that_link():
 def test_full_link_does_not_keep_the_viewers_of_other_paths_late(stall_s, capacity_factor):
     chain = RelayChain(2, [20.0, 20.0, capacity_factor, 20.0])
     near_sink = chain.overlay.add_viewer(2)
-    run_beside_other_channels(chain, add_stall(create_pictures(VIDEO, 11), 2.1, stall_s), 12)
-    assert (chain.sinks[0].gaps, chain.sinks[0].refusal.reason) == ([], "capacity")
+    run_beside_other_channels(chain, add_stall(create_pictures(VIDEO, 17), 2.1, stall_s), 18)
+    if (stall_s, capacity_factor) == (1.5, 1.03):  # This backlog drains within 10 s.
+        chain.assert_complete_delivery()
+        assert chain.get_max_delay_s(0, 2.1 + stall_s + LATENESS_BOUND_S) < DELAY_BOUND_S
+    else:
+        assert_late_then_ended(chain.sinks[0])
     chain.sinks[0] = near_sink
     chain.assert_complete_delivery()
     assert max(chain.get_max_delay_s(0, 2.1 + stall_s + 1.5), chain.get_max_delay_s(1)) < DELAY_BOUND_S
 
 
-def test_catch_up_without_a_leader_ends_no_stream():
+def test_catch_up_without_a_leader_ends_only_the_stream_that_stays_late():
     chain = RelayChain(2, [20.0, 20.0, 1.0])
     for node in range(4):
         chain.overlay.get_process(node).core.set_leader_contact(False)
-    chain.overlay.add_viewer(2)
+    near_sink = chain.overlay.add_viewer(2)
     run_beside_other_channels(chain, add_stall(create_pictures(VIDEO, 17), 2.1, 3.0), 21)
+    assert_late_then_ended(chain.sinks[0])
+    chain.sinks[0] = near_sink
     chain.assert_complete_delivery()
 
 
@@ -115,7 +121,7 @@ def test_documented_stall_is_on_time_before_a_full_link():
 def test_stream_that_stays_late_behind_a_full_link_ends():
     chain = RelayChain(2, [20.0, 1.0])
     run_beside_other_channels(chain, add_stall(create_pictures(VIDEO, 18), 2.1, 3.0), 18)
-    assert (chain.sinks[0].gaps, chain.sinks[0].refusal.reason) == ([], "capacity")
+    assert_late_then_ended(chain.sinks[0])
     assert chain.sinks[1].refusal is None and chain.get_max_delay_s(1) < DELAY_BOUND_S
 
 
@@ -169,15 +175,8 @@ def test_catch_up_stays_within_a_network_that_has_less_than_the_granted_rate():
     chain.assert_complete_delivery()
 
 
-@pytest.mark.xfail(reason="F8", strict=True)
-def test_takeover_behind_a_full_link_meets_the_bound_again_within_two_seconds():
-    chain = RelayChain(2, FULL)
-    run_beside_other_channels(chain, add_stall(create_pictures(VIDEO, 8), 1.99, 1.3), 10)
-    assert chain.get_max_delay_s(0, 5.3) < DELAY_BOUND_S
-
-
 @pytest.mark.parametrize("has_wide_path", [False, True])
-def test_takeover_behind_a_full_link_ends_no_stream(has_wide_path):
+def test_takeover_behind_a_full_link_delays_and_ends_no_stream(has_wide_path):
     chain = RelayChain(2, [20.0, 20.0, 1.0, 20.0])
     if has_wide_path:
         chain.overlay.add_viewer(2)
@@ -186,4 +185,15 @@ def test_takeover_behind_a_full_link_ends_no_stream(has_wide_path):
     chain.schedule_input(0, {"main": [each for each in pictures if each.time_s < 2.8], "backup": pictures})
     chain.network.run_for(18)
     chain.assert_complete_delivery()
-    assert chain.sinks[0].frame_count > len(pictures) and chain.get_max_delay_s(1) < DELAY_BOUND_S
+    assert chain.sinks[0].frame_count == sum(not 2.8 <= picture.time_s < 4 for picture in pictures)
+    assert max(chain.get_max_delay_s(0), chain.get_max_delay_s(1)) < DELAY_BOUND_S and not chain.sinks[0].late_records
+
+
+def test_takeover_on_wide_paths_replays_its_gop_and_announces_its_age():
+    chain, pictures = RelayChain(1, EMPTY), create_pictures(VIDEO, 6)
+    chain.schedule_input(0, {"main": [picture for picture in pictures if picture.time_s < 2.8], "backup": pictures})
+    chain.network.run_for(7)
+    chain.assert_complete_delivery()
+    (_, first_record), *_, (_, last_record) = chain.sinks[0].late_records
+    assert chain.sinks[0].frame_count > len(pictures)
+    assert first_record.is_late and 1400 < first_record.delay_ms < 1600 and not last_record.is_late

@@ -8,6 +8,7 @@ from relaytree.node.ingest.mpegts import NULL_PACKET
 from tests.node.forwarding.test_handovers import BACKUP, MAIN, HandoverOverlay
 from tests.node.forwarding.test_origin_changes import LIMIT_KBPS
 from tests.support.forwarding.checks import DELAY_BOUND_S, RECOVERY_BOUND_S
+from tests.support.forwarding.overlay import DEFAULT_CHANNEL
 
 PARTITIONED_EDGES = 1, 2, 3
 
@@ -58,28 +59,28 @@ def test_gap_of_a_missed_failover_is_within_the_recovery_bound():
     assert all(sink.gap_records[0][0] < failover_time_s + RECOVERY_BOUND_S for sink in sinks)
 
 
-@pytest.fixture
-def transport_stream_sinks(monkeypatch):
-    """The sinks after a missed failover of MPEG-TS in which every 40th sequence number is a keyframe."""
-
+def run_missed_transport_stream_failover(monkeypatch, frames_per_keyframe, duration_s):
     def send_frame(overlay, node):
         process, payload = overlay.get_process(node), 5 * NULL_PACKET
         if process.core.plan.can_publish(0):
             channel = process.core.state.get_or_create_channel(0)
             if not channel.has_publisher:
                 process.core.set_publisher_state(0, True)
-            is_keyframe = (channel.buffer.last_sequence + 1) % 2**32 % 40 == 0
+            is_keyframe = (channel.buffer.last_sequence + 1) % 2**32 % frames_per_keyframe == 0
             sequence = process.core.publish_frame(0, payload, is_keyframe, int(process.get_wall_time_s() * 1e6))
             overlay.published[0][sequence] = overlay.network.now_s, payload
 
     monkeypatch.setattr(HandoverOverlay, "_send_frame", send_frame)
-    return run_missed_failover(5)[0]
+    return run_missed_failover(duration_s)[0]
 
 
-def test_transport_stream_continues_at_the_latest_keyframe_after_a_missed_failover(transport_stream_sinks):
+def test_transport_stream_continues_at_the_latest_keyframe_after_a_missed_failover(monkeypatch):
+    transport_stream_sinks = run_missed_transport_stream_failover(monkeypatch, 40, 5)
+    assert all(sink.late_records[0][1].is_late for sink in transport_stream_sinks)
     assert [(sink.gaps[0].last_sequence + 1) % 2**32 for sink in transport_stream_sinks] == [40] * 3
 
 
-@pytest.mark.xfail(reason="B1", strict=True)
-def test_transport_stream_has_no_late_frame_after_a_missed_failover(transport_stream_sinks):
-    assert max(sink.max_delay_s for sink in transport_stream_sinks) < DELAY_BOUND_S
+@pytest.mark.parametrize("duration_s", [4.3, 4.6, 4.9])
+def test_transport_stream_waits_for_a_keyframe_that_is_due_after_a_missed_failover(monkeypatch, duration_s):
+    sinks = run_missed_transport_stream_failover(monkeypatch, DEFAULT_CHANNEL.frames_per_keyframe, duration_s)
+    assert max(sink.max_delay_s for sink in sinks) < DELAY_BOUND_S

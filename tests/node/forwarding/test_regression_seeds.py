@@ -2,14 +2,14 @@
 
 import pytest
 
-from tests.node.forwarding.test_simulation import BACKLOG_SEEDS, remove_queue_allowance  # noqa: F401
+from tests.node.forwarding.test_simulation import remove_queue_allowance  # noqa: F401
 from tests.support.forwarding.outages import run_outages
 from tests.support.forwarding.schedules import run_schedule, run_tight_moves
 
 
 @pytest.mark.parametrize("seed", [2472, 3066, 3648, 24882, 29462, 5330760, 5785928])
 def test_schedule_keeps_every_promise(seed):
-    run_schedule(seed, allows_backlog=seed in BACKLOG_SEEDS)
+    run_schedule(seed)
 
 
 @pytest.mark.parametrize("seed", [2, 4, 46, 54, 64, 78])
@@ -24,4 +24,4 @@ def test_outages_meet_every_deadline(seed):
 
 @pytest.mark.parametrize("seed", [3080, 4260, 5228, 5402, 6608, 200696, 204578, 211742])
 def test_moves_do_not_prolong_a_catch_up(seed):
-    run_schedule(seed, allows_backlog=seed in BACKLOG_SEEDS)
+    run_schedule(seed)

@@ -7,22 +7,27 @@ from tests.node.forwarding.test_handovers import BACKUP, HandoverOverlay
 from tests.node.forwarding.test_origin_changes import EDGES, LIMIT_KBPS, ORIGINS, TwoOriginOverlay
 
 
-@pytest.mark.parametrize(
-    "is_buffered_at_edge", [True, pytest.param(False, marks=pytest.mark.xfail(reason="E3", strict=True))]
-)
-def test_buffered_frames_precede_the_gap(is_buffered_at_edge):
-    overlay = TwoOriginOverlay(seed=1)
+@pytest.mark.parametrize("seed", range(1, 9))
+@pytest.mark.parametrize("is_buffered_at_edge", [True, False])
+def test_buffered_frames_precede_the_gap(is_buffered_at_edge, seed):
+    overlay = TwoOriginOverlay(seed=seed)
     overlay.network.run_for(0.5)
     first_sink = overlay.add_viewer(EDGES[0])
     overlay.network.run_for(2)
-    other_edge = next(edge for edge in EDGES if not overlay.get_process(edge).core.get_status().channels)
+    other_edge = min(EDGES, key=lambda edge: len(overlay.get_process(edge).core.get_status().channels))
     overlay.assign_origin(OriginAssignment(ORIGINS[1], overlay.epoch + 1))
     overlay.network.run_for(0.8)
     (expected_gap,) = first_sink.gaps
     edge = EDGES[0] if is_buffered_at_edge else other_edge
     sink = overlay.add_viewer(edge, after_sequence=expected_gap.first_sequence - 6)
+    overlay.network.run_for(0.4)
+    if sink.refusal is not None:  # The client asks another edge.
+        assert (is_buffered_at_edge, sink.refusal.reason, sink.gaps) == (False, "capacity", [])
+        sink = overlay.add_viewer(EDGES[0], after_sequence=expected_gap.first_sequence - 6)
     overlay.network.run_for(1)
-    assert (sink.refusal, sink.gaps) == (None, [expected_gap])
+    (gap,) = sink.gaps  # An ancestor may have a frame that was still on its way to the first viewer.
+    assert sink.refusal is None and gap.last_sequence == expected_gap.last_sequence
+    assert gap.first_sequence >= expected_gap.first_sequence
 
 
 class ChainOverlay(HandoverOverlay):

@@ -20,7 +20,7 @@ from tests.support.forwarding.schedules import run_schedule, run_tight_moves
 SCHEDULE_COUNT = 500
 OUTAGE_SCHEDULE_COUNT = 40
 TIGHT_MOVE_SCHEDULE_COUNT = 6
-# They show Q1, and must keep every other promise.
+# In these, a publisher above its envelope leaves a backlog.
 BACKLOG_SEEDS = 12, 44, 138, 272, 288, 302, 3080, 5228, 5402, 200696, 5330760
 
 
@@ -32,12 +32,11 @@ def remove_queue_allowance(monkeypatch):
 
 def test_random_schedules_keep_every_promise():
     for seed in range(SCHEDULE_COUNT):
-        run_schedule(seed, allows_backlog=seed in BACKLOG_SEEDS)
+        run_schedule(seed)
 
 
-@pytest.mark.xfail(reason="Q1", raises=ViolationError, strict=True)
 @pytest.mark.parametrize("seed", BACKLOG_SEEDS)
-def test_new_viewers_are_live_within_two_seconds_despite_a_backlog_at_the_origin(seed):
+def test_new_viewers_are_live_or_refused_within_two_seconds_despite_a_backlog_at_the_origin(seed):
     run_schedule(seed)
 
 
@@ -163,7 +162,7 @@ def test_simulation_fails_without_rule(monkeypatch, remove_rule, expected_kinds,
     remove_rule(monkeypatch)
     for seed in range(first_seed, first_seed + 3000):
         try:
-            run_schedule(seed, allows_backlog=True)  # Otherwise Q1 would count as the rule's violation.
+            run_schedule(seed)
         except ViolationError as error:
             if error.kind in expected_kinds:
                 return

@@ -538,7 +538,7 @@ def test_new_parent_does_not_replay_a_hole_that_no_viewer_waits_for(is_move, mon
     overlay = create_overlay({1: (0, 0), 2: (1, 0)}, limits_kbps, [VIDEO_CHANNEL])
     (sink,) = add_viewers(overlay, [(2, 0)])
     with monkeypatch.context() as patch:  # Low-priority frames, for which the link has no spare.
-        patch.setattr(origin, "MAX_WAIT_S", -1.0)
+        patch.setattr(origin, "MAX_LATE_DURATION_S", -1.0)
         patch.setattr(NodeState, "note_slow_path", lambda *_: None)
         for size_factor, duration_s in ((20.0, 0.04), (1.0, 2.4)):
             overlay.size_factors[0] = size_factor
@@ -775,7 +775,7 @@ def test_idle_channel_needs_no_heartbeats_and_frames_restore_fast_detection():
     overlay.network.run_for(3.0)
     sent_bytes = overlay.get_process(1).core.get_status().links[0].sent_bytes
     overlay.network.run_for(10.0)
-    keepalive_size, ping_answer_size = 40 + 15, 19  # A timestamp shares the write of each keepalive.
+    keepalive_size, ping_answer_size = 43 + 15, 19  # A timestamp shares the write of each keepalive.
     idle_bytes = overlay.get_process(1).core.get_status().links[0].sent_bytes - sent_bytes
     assert idle_bytes <= 40 * keepalive_size + 13 * ping_answer_size
     overlay.size_factors[0] = 1.0

@@ -61,9 +61,9 @@ def test_frame_ends_with_the_viewer_record():
 @pytest.mark.parametrize(
     "header",
     [
-        wire.FRAME_HEADER.pack(0, 0, 0, 0, 0, MAX_FRAME_SIZE_BYTES + 1, 0, 0),
-        wire.FRAME_HEADER.pack(1, 0, 0, 0, 0, 10, 0, 0) + wire.FRAGMENT_RANGE.pack(6, 5),
-        wire.FRAME_HEADER.pack(3, 0, 0, 0, 0, 2**31, 0, 0) + wire.FRAGMENT_RANGE.pack(MAX_FRAME_SIZE_BYTES, 1),
+        wire.FRAME_HEADER.pack(0, 0, 0, 0, 0, 0, MAX_FRAME_SIZE_BYTES + 1, 0, 0),
+        wire.FRAME_HEADER.pack(1, 0, 0, 0, 0, 0, 10, 0, 0) + wire.FRAGMENT_RANGE.pack(6, 5),
+        wire.FRAME_HEADER.pack(3, 0, 0, 0, 0, 0, 2**31, 0, 0) + wire.FRAGMENT_RANGE.pack(MAX_FRAME_SIZE_BYTES, 1),
         wire.MESSAGE_HEADER.pack(wire.MessageKind.CONTROL, wire.MAX_CONTROL_SIZE_BYTES + 1),
         wire.MESSAGE_HEADER.pack(wire.MessageKind.CONTROL, 0),
         b"\x04",

@@ -10,7 +10,7 @@ from relaytree.model.origin_assignment import OriginAssignment
 from relaytree.model.sizing import compute_declared_descriptor
 from relaytree.node.ingest.channel_input import ChannelInput, Publisher
 from relaytree.node.ingest.stream_meter import StreamMeter
-from relaytree.node.interface import read_origin_time_us
+from relaytree.node.links.wire import FRAME_HEADER
 from tests.support.fake_data_plane import CHANNEL, FakeDataPlane
 
 OWN_NODE, OTHER_NODE = 0, 5
@@ -128,9 +128,10 @@ def test_handover_continues_with_a_keyframe_that_is_on_time(end_time_s, expected
     assert next(iter(origin.data_plane.child.frames.values())).endswith(b"tick=%d" % (expected_time_s * TICKS_PER_S))
 
 
-def test_retained_frames_are_not_older_than_their_time_in_the_buffers():
+def test_retained_frames_keep_the_times_of_their_arrival():
     origin = OriginInput(OTHER_NODE)
     origin.run_until(4.05, fps=30)
     origin.set_assignment(OriginAssignment(OWN_NODE, epoch=9, last_sequence=77))
     origin.run_until(4.09, fps=30)
-    assert list(map(read_origin_time_us, origin.data_plane.child.frames.values())) == [4_066_667] * 3
+    frames = origin.data_plane.child.frames.values()
+    assert [FRAME_HEADER.unpack_from(frame)[-1] for frame in frames] == [4_000_000, 4_033_333, 4_066_667]

@@ -16,7 +16,7 @@ def test_stream_survives_a_longer_path_that_a_raised_bound_allows() -> None:
         NodeUpdate(plan.epoch + 1, "hash", None, encode_directory(replace(plan.directory, channels=channels)))
     )
     edge.clock.advance(0.8)
-    edge.origin_offset_s -= 0.8
+    edge.path_delay_s += 0.8
     edge.grant()
     edge.create_frames(200)
     assert sink.refusal is None

@@ -147,7 +147,7 @@ async def test_audience_of_a_channel_without_publisher_takes_no_cpu_capacity() -
     async with serve_fake_node(FakeDataPlane("edge-1")) as node:
         first_request = asyncio.create_task(fetch_statuses(node, PLAYER_TARGET, 1))
         await wait_until(lambda: node.data_plane.listener)
-        node.data_plane.listener.handle_keepalive(FIRST_SEQUENCE, has_publisher=False)
+        node.data_plane.listener.handle_keepalive(FIRST_SEQUENCE, False, time.monotonic())
         requests, admitted_counts = asyncio.create_task(fetch_statuses(node, PLAYER_TARGET, 30)), []
         await wait_until(lambda: admitted_counts.append(node.pool.local_worker.load.admitted_count) or requests.done())
         assert await first_request + await requests == [503] * 31

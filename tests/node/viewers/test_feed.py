@@ -9,7 +9,7 @@ from hypothesis import example, given
 from hypothesis import strategies as st
 
 from relaytree.model.node_plan import Directory
-from relaytree.model.records import RECORD_HEADER
+from relaytree.model.records import RECORD_HEADER, LatePayload
 from relaytree.model.refusal import Refusal
 from relaytree.node.interface import RECORD_OFFSET
 from relaytree.node.viewers.admission import ADMISSION_TIMEOUT_S
@@ -58,6 +58,7 @@ class RecordingSink:
         self.times_s: list[float] = []
         self.gap_reasons: list[str] = []
         self.keepalive_count = 0
+        self.late_records: list[tuple[int, LatePayload]] = []  # Each with the number of `items` before it.
         self.refusal: Refusal | None = None
         self.close_time_s = 0.0
 
@@ -70,6 +71,9 @@ class RecordingSink:
 
     def write_keepalive(self) -> None:
         self.keepalive_count += 1
+
+    def write_lateness(self, lateness: LatePayload) -> None:
+        self.late_records.append((len(self.items), lateness))
 
     def close(self, refusal: Refusal) -> None:
         assert self.refusal is None
@@ -89,7 +93,7 @@ class Edge:
         self.data_plane = FakeDataPlane("edge-1")
         self.feed = ChannelFeed(0, self.data_plane, self.clock)
         self.next_sequence = first_sequence
-        self.origin_offset_s = self.clock.wall_offset_s - path_delay_s
+        self.path_delay_s = path_delay_s
         self.origin_frames = self.data_plane.parent_frames
 
     def add_viewer(self, after: int | None = None, start_at_keyframe: bool = False) -> RecordingSink:
@@ -105,9 +109,11 @@ class Edge:
                 self.clock.now_s += FRAME_INTERVAL_S
             else:
                 self.clock.advance(FRAME_INTERVAL_S)
-            origin_time_us = round((self.clock.now_s + self.origin_offset_s) * 1e6)
+            origin_time_us = round(self.clock.get_wall_time_s() * 1e6)
             flags = (sequence & 0xFFFFFFFF) % KEYFRAME_PERIOD == 0
-            self.origin_frames[sequence] = create_frame(sequence, origin_time_us, flags=flags)
+            self.origin_frames[sequence] = create_frame(
+                sequence, origin_time_us, b"", flags, self.clock.now_s - self.path_delay_s
+            )
             if is_delivered and not is_paused:
                 self.deliver_frames([sequence])
         return sequences
@@ -120,7 +126,7 @@ class Edge:
         for _ in range(round(duration_s / 0.25)):
             self.clock.advance(0.25)
             if self.data_plane.listener is not None:
-                self.feed.handle_keepalive(self.next_sequence - 1, has_publisher)
+                self.feed.handle_keepalive(self.next_sequence - 1, has_publisher, self.clock.now_s - self.path_delay_s)
 
     def grant(self) -> None:
         self.feed.handle_grant(self.next_sequence - 1)
@@ -239,7 +245,7 @@ def deliver_with_growing_delay(edge: Edge, frame_count: int, max_increase_s: flo
         step_s = min(0.1, max_increase_s - increase_s)
         increase_s += step_s
         edge.clock.advance(step_s)
-        edge.origin_offset_s -= step_s
+        edge.path_delay_s += step_s
         sequences += edge.create_frames(1)
     return sequences
 
@@ -266,7 +272,7 @@ def test_replay_after_frames_over_the_bound_does_not_postpone_the_next_live_fram
     edge.create_frames(5)
     fault_time_s = edge.clock.now_s
     deliver_with_growing_delay(edge, 15, 0.4)
-    edge.origin_offset_s += 0.4
+    edge.path_delay_s -= 0.4
     lost = edge.create_frames(6, is_delivered=False)
     edge.create_frames(50)
     assert sink.times_s[sink.items.index(Gap(lost[0], lost[-1]))] - fault_time_s < 1.8
@@ -341,8 +347,8 @@ def test_stream_that_stays_late_after_a_fault_is_ended(late_count: int, keepaliv
     edge.create_frames(5)
     fault_time_s = edge.clock.now_s
     first_sequence = edge.create_frames(late_count, is_delivered=False)[0]
-    for _ in range(keepalive_count):  # From an origin that has resumed, and has not read its publisher's socket yet.
-        edge.feed.handle_keepalive(first_sequence - 1, has_publisher=True)
+    for _ in range(keepalive_count):  # They have waited in the same queue as the frames.
+        edge.feed.handle_keepalive(first_sequence - 1, True, fault_time_s - edge.path_delay_s)
     for sequence in range(first_sequence, edge.next_sequence + 100):
         edge.create_frames(1, is_delivered=False)
         edge.deliver_frames([sequence])
@@ -357,20 +363,6 @@ def test_stream_survives_an_outage_whatever_the_offset_of_the_wall_clocks(clock_
     expected = edge.create_frames(20) + edge.create_frames(20, is_delivered=False)
     edge.deliver_frames(expected[20:])
     expected += edge.create_frames(100)
-    # Until 0.5 s after a channel's first frame, a clock that is ahead looks like a backlog.
-    assert (sink.items, sink.refusal) == (expected[13 if clock_offset_s > 0 else 0 :], None)
-
-
-def test_move_soon_after_an_outage_loses_no_frame() -> None:
-    edge = Edge()
-    sink = edge.add_viewer()
-    expected = edge.create_frames(5) + edge.create_frames(20, is_delivered=False)
-    edge.deliver_frames(expected[5:])
-    expected += edge.create_frames(20)
-    edge.data_plane.is_moving = lambda _: True
-    reordered = edge.create_frames(1, is_delivered=False)
-    expected += reordered + edge.create_frames(3)
-    edge.deliver_frames(reordered)
     assert (sink.items, sink.refusal) == (expected, None)
 
 
@@ -382,15 +374,15 @@ def test_first_subscription_does_not_start_inside_a_stale_burst() -> None:
     assert edge.create_frames(60) == sink.items
 
 
-def test_clock_step_back_while_the_channel_is_not_watched_delays_the_start_only() -> None:
+def test_clock_step_back_while_the_channel_is_not_watched_does_not_delay_the_start() -> None:
     edge = Edge()
     edge.add_viewer()
     edge.create_frames(5)
     edge.clock.advance(100)
-    edge.origin_offset_s -= 50
+    edge.clock.wall_offset_s -= 50
     sink = edge.add_viewer()
     frames = edge.create_frames(100)
-    assert (sink.items, sink.refusal) == (frames[13:], None)
+    assert (sink.items, sink.refusal) == (frames, None)
 
 
 def test_backlog_after_own_pause_is_not_emitted_to_old_or_new_viewers() -> None:
@@ -446,17 +438,17 @@ def test_retry_after_a_refusal_continues_the_join() -> None:
     assert edge.create_frames(30) == sink.items
 
 
-def test_clock_step_back_during_an_outage_delays_a_retrying_viewer_only() -> None:
+def test_clock_step_back_during_an_outage_does_not_delay_a_retrying_viewer() -> None:
     edge = Edge()
     edge.add_viewer()
     edge.create_frames(5)
     for _ in range(10):
         edge.clock.advance(1)
         edge.add_viewer()
-    edge.origin_offset_s -= 5
+    edge.clock.wall_offset_s -= 5
     sink = edge.add_viewer()
     frames = edge.create_frames(100)
-    assert (sink.items, sink.refusal) == (frames[13:], None)
+    assert (sink.items, sink.refusal) == (frames, None)
 
 
 def test_grant_after_a_refusal_serves_the_waiting_viewer() -> None:
@@ -592,15 +584,11 @@ def test_origin_restart_is_one_gap(idle_duration_s: float) -> None:
 
 
 @pytest.mark.parametrize("step_s", [-3600, -1, -0.03, 1, 3600])
-@pytest.mark.parametrize("is_origin_step", [True, False])
-def test_wall_clock_step_and_counter_past_32_bits_are_harmless(step_s: float, is_origin_step: bool) -> None:
+def test_wall_clock_step_and_counter_past_32_bits_are_harmless(step_s: float) -> None:
     edge = Edge(first_sequence=(6 << 32) - 30)
     sink = edge.add_viewer()
     expected = edge.create_frames(10)
-    if is_origin_step:
-        edge.origin_offset_s += step_s
-    else:
-        edge.clock.wall_offset_s += step_s
+    edge.clock.wall_offset_s += step_s
     expected += edge.create_frames(15)
     lost = edge.create_frames(10, is_delivered=False)
     expected += lost + edge.create_frames(5)
@@ -790,7 +778,7 @@ def test_no_stream_starts_on_frames_that_a_growing_queue_has_made_late(is_resume
     sink = edge.add_viewer(after=late[-1] if is_resume else None)
     edge.create_frames(3)
     assert sink.items == []
-    edge.origin_offset_s += 0.45
+    edge.path_delay_s -= 0.45
     live = edge.create_frames(1)
     assert sink.items == (list(range(late[-1] + 1, live[0] + 1)) if is_resume else live)
 

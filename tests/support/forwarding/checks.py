@@ -4,13 +4,14 @@ import math
 from collections import defaultdict
 from collections.abc import Callable
 
-from relaytree.model.records import RECORD_HEADER
+from relaytree.model.records import RECORD_HEADER, LatePayload
 from relaytree.model.refusal import Refusal
 from relaytree.node.interface import RECORD_OFFSET
 from relaytree.node.viewers.ordering import Gap
 
 DELAY_BOUND_S = 0.4
 RECOVERY_BOUND_S = 2.0
+LATENESS_BOUND_S = 10.0
 
 
 class ViolationError(AssertionError):
@@ -86,6 +87,7 @@ class RecordingSink:
         self.max_delay_s = self.max_stall_s = 0.0
         self.frame_times_s: list[tuple[float, float]] = []  # When each frame arrived, and when it was published.
         self.gap_records: list[tuple[float, str]] = []  # When each of `gaps` arrived, and its reason.
+        self.late_records: list[tuple[float, LatePayload]] = []
         self.close_time_s = math.inf
 
     def write_frame(self, frame: bytes) -> None:
@@ -108,9 +110,21 @@ class RecordingSink:
     def write_keepalive(self) -> None:
         self.keepalive_count += 1
 
+    def write_lateness(self, lateness: LatePayload) -> None:
+        self.late_records.append((self._get_time_s(), lateness))
+
     def close(self, refusal: Refusal) -> None:
         self.refusal, self.close_time_s = refusal, self._get_time_s()
 
     def _advance_sequence(self, first: int, last: int) -> None:
         require(self.next_sequence in (None, first), "order", lambda: f"got {first}; expected {self.next_sequence}")
         self.next_sequence = last + 1
+
+
+def assert_late_then_ended(sink: RecordingSink, reason: str = "capacity") -> None:
+    """The stream gets a late record within 1 s of its first late frame, and an end without a gap within 10 s."""
+    late_time_s = min(time_s for time_s, send_time_s in sink.frame_times_s if time_s - send_time_s > DELAY_BOUND_S)
+    record_time_s, lateness = sink.late_records[0]
+    assert lateness.is_late and record_time_s < late_time_s + 1
+    assert (sink.gaps, sink.refusal and sink.refusal.reason) == ([], reason)
+    assert sink.close_time_s < late_time_s + LATENESS_BOUND_S

@@ -76,6 +76,7 @@ class RelayChain:
         data_plane = SimpleNamespace(
             plan=core.plan,
             publish_frame=self._publish_frame,
+            can_drain_backlog=core.can_drain_backlog,
             report_input=core.report_input,
             set_publisher_state=core.set_publisher_state,
         )

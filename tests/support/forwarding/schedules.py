@@ -27,6 +27,7 @@ from tests.support.forwarding.overloads import run_slowdown
 
 CHANNEL_LIMIT_KBPS = 1700  # Twice the rate of one channel, so that replay is never the bottleneck.
 TIGHT_LIMITS_KBPS = (0, 300, *[compute_limit_kbps(DEFAULT_CHANNEL)] * 2, 1700, 1700, 5000)
+MAX_AGE_ERROR_S = 0.02
 WARM_UP_DURATION_S = 0.7
 # A resume that the links cannot replay is refused and retried until its frames have left the replay buffer.
 RESUME_TIMEOUT_S = 8.0
@@ -42,8 +43,8 @@ def draw_arbitrary_parents(generator: random.Random, node_count: int) -> Parents
 
 
 class Schedule:
-    def __init__(self, seed: int, allows_backlog: bool = False) -> None:
-        self._allows_backlog = allows_backlog
+    def __init__(self, seed: int) -> None:
+        self._answering_nodes: set[int] = set()
         self.generator = generator = random.Random(seed)
         self.node_count = generator.randint(4, 6)
         channel_count = 1 + (generator.random() < 0.2)
@@ -108,7 +109,7 @@ class Schedule:
         self.network.run_until(max(self.network.now_s, self._fault_end_time_s))
         self._set_valid_plan()
         self.network.run_for(0.01)
-        if self._allows_backlog and (backlog_duration_s := self._compute_backlog_duration_s()):
+        if backlog_duration_s := self._compute_backlog_duration_s():
             self._check_catch_up(backlog_duration_s)
         else:
             self._wait_until(self._are_edges_serving, RECOVERY_BOUND_S, "new viewers get no frame")
@@ -198,10 +199,10 @@ class Schedule:
         return {node: each.buffer.last_sequence for node, each in channels.items() if each and each.pacing_state.lag_ms}
 
     def _check_catch_up(self, backlog_duration_s: float) -> None:
-        """New viewers start in time, and are live once the planned links have had `backlog_duration_s` more."""
+        """New viewers start or are refused in time, and are live once the links have had `backlog_duration_s` more."""
         network, deadline_s = self.network, self.network.now_s + RECOVERY_BOUND_S
-        are_edges_serving = partial(self._are_edges_serving, self._has_recently_numbered_frame)
-        self._wait_until(are_edges_serving, RECOVERY_BOUND_S, "new viewers get no frame")
+        are_edges_serving = partial(self._are_edges_serving, self._is_live_or_refused)
+        self._wait_until(are_edges_serving, RECOVERY_BOUND_S, "new viewers get no frame and no refusal")
         resume_deadline_s = network.now_s + RESUME_TIMEOUT_S
         timeout_s = deadline_s + backlog_duration_s - network.now_s
         self._wait_until(self._are_edges_serving, timeout_s, "new viewers get no live frame")
@@ -210,20 +211,24 @@ class Schedule:
     def _are_edges_serving(self, is_served: Callable[[int, RecordingSink], bool] | None = None) -> bool:
         is_served = is_served or self._is_live
         self._are_viewers_live()
+        for pair, probe in self._probes.items():
+            is_served(pair[1], probe)  # It may record a refusal, before the retry replaces that probe.
         for pair in self._sinks:
             if (pair not in self._probes or self._probes[pair].refusal is not None) and self._is_serving(pair[0]):
                 self._probes[pair] = self.overlay.add_viewer(*pair)
         return all(pair in self._probes and is_served(pair[1], self._probes[pair]) for pair in self._sinks)
 
-    def _has_recently_numbered_frame(self, channel: int, sink: RecordingSink) -> bool:
-        """The same as `_is_live`, except that the wait of channel 0 for rate does not count."""
+    def _is_live_or_refused(self, channel: int, sink: RecordingSink) -> bool:
+        """Only channel 0 has a backlog. Its new viewers must not begin with a late frame."""
         if channel:
             return self._is_live(channel, sink)
-        time_s = self.overlay.sources[channel].numbering_times_s.get((sink.next_sequence or 0) - 1)
-        if sink.refusal is not None or time_s is None:
-            return False
-        is_paced = self.overlay.viewers[sink][0].node in self._get_paced_sequences()
-        return self.network.now_s - (sink.frame_time_s if is_paced else time_s) < DELAY_BOUND_S
+        node = self.overlay.viewers[sink][0].node
+        for time_s, send_time_s in sink.frame_times_s[:1]:
+            is_timely = time_s - send_time_s < DELAY_BOUND_S + MAX_AGE_ERROR_S
+            require(is_timely, "delay", lambda: f"a viewer of node {node} began with a late frame")
+        if sink.frame_count or (sink.refusal is not None and sink.refusal.reason == "capacity"):
+            self._answering_nodes.add(node)
+        return node in self._answering_nodes
 
     def _are_viewers_live(self) -> bool:
         """Resume each ended stream with `after`, as a client does."""
@@ -296,17 +301,14 @@ TIGHT_MOVES_PERIOD = 97  # Such a schedule costs as much as twenty others.
 MODES = (*[Schedule.run_chaos, Schedule.run_moves] * 2, Schedule.run_single_fault, Schedule.run_reservation_changes)
 
 
-def run_schedule(seed: int, allows_backlog: bool = False) -> None:
-    """Raise `ViolationError`, with the seed in a note, if the schedule breaks a promise.
-
-    `allows_backlog` excuses the known issue Q1: the viewers of a channel above its envelope may be live later.
-    """
+def run_schedule(seed: int) -> None:
+    """Raise `ViolationError`, with the seed in a note, if the schedule breaks a promise."""
     is_tight, mode = seed % TIGHT_MOVES_PERIOD == TIGHT_MOVES_PERIOD - 1, MODES[seed % len(MODES)]
     try:
         if is_tight:
             run_tight_moves(seed)
         else:
-            schedule = Schedule(seed, allows_backlog)
+            schedule = Schedule(seed)
             mode(schedule)
             schedule.check_release()
     except Exception as error:
@@ -327,11 +329,9 @@ def main() -> None:
     parser.add_argument("--first-seed", type=int, default=0)
     parser.add_argument("--count", type=int, default=10_000)
     parser.add_argument("--workers", type=int, default=None)
-    run_with_backlog = partial(run_schedule, allows_backlog=True)
     parser.add_argument("--outages", dest="run_seed", action="store_const", const=run_outages, default=run_schedule)
     run_variable_outages = partial(run_outages, size_deviation=VARIABLE_SIZE_DEVIATION)
     parser.add_argument("--variable-outages", dest="run_seed", action="store_const", const=run_variable_outages)
-    parser.add_argument("--allow-backlog", dest="run_seed", action="store_const", const=run_with_backlog)
     parser.add_argument("--slowdowns", dest="run_seed", action="store_const", const=run_slowdown)
     arguments, start_time_s, failure_count = parser.parse_args(), time.monotonic(), 0
     seeds = range(arguments.first_seed, arguments.first_seed + arguments.count)

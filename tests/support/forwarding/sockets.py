@@ -27,7 +27,7 @@ class RecordingListener:
         assert sequence not in self.frames
         self.frames[sequence] = frame
 
-    def handle_keepalive(self, last_sequence: int, has_publisher: bool) -> None:
+    def handle_keepalive(self, last_sequence: int, has_publisher: bool, send_time_s: float) -> None:
         pass
 
     def set_pacing_wait(self, wait_ms: int) -> None:

@@ -38,6 +38,7 @@ from relaytree.node.links.floors import FloorMonitor
 from relaytree.node.links.operations import LinkManager
 from relaytree.node.links.shaper import Clock
 from relaytree.node.links.wire import PathState
+from relaytree.node.origin_clocks import OriginClocks
 from relaytree.node.recovery import admission_probes, missing_frames, spare_rates
 from relaytree.node.recovery.ranges import OPEN_END, FrameRange
 from relaytree.node.recovery.shedding import LoadShedder
@@ -180,10 +181,6 @@ class ForwardingCore:
         state = self.state.channels[channel]
         return state.is_healthy and state.loss_time_s is None and sequence >= state.buffer.last_sequence
 
-    def is_moving(self, channel: int) -> bool:
-        previous = self.state.channels[channel].previous
-        return previous is not None and previous.is_healthy
-
     def is_frame_demoted(self, channel: int, sequence: int) -> bool:
         return self.state.channels[channel].buffer.is_frame_demoted(sequence)
 
@@ -208,8 +205,8 @@ class ForwardingCore:
     def get_announced_times_us(self, channel: int) -> Mapping[int, int]:
         return self.state.channels[channel].buffer.announced_times_us
 
-    def get_clock_steps_us(self, channel: int) -> Mapping[int, int]:
-        return self.state.channels[channel].clock_steps_us
+    def get_origin_clocks(self, channel: int) -> OriginClocks:
+        return self.state.channels[channel].clocks
 
     def get_handover_time_s(self, channel: int) -> float:
         return self._handover_times.start_times_s[channel]
@@ -264,6 +261,9 @@ class ForwardingCore:
         self.observe_time()
         self.state.environment.schedule_processing()
         return self._origin.publish_frame(channel, payload, flags, origin_time_us, source)
+
+    def can_drain_backlog(self, channel: int, size_bytes: int) -> bool:
+        return spare_rates.can_drain_backlog(self.state, self.state.get_or_create_channel(channel), size_bytes)
 
     def discard_waiting_frames(self, channel: int, source: FrameSource) -> None:
         self._origin.discard_waiting_frames(channel, source)

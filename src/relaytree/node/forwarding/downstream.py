@@ -7,7 +7,7 @@ from relaytree.model.node_plan import Link
 from relaytree.model.rate_requests import TARGET_DURATIONS_S, Purpose
 from relaytree.model.refusal import Refusal
 from relaytree.model.sizing import Load, compute_channel_load
-from relaytree.node.forwarding import frames
+from relaytree.node.forwarding import clock_notices, frames
 from relaytree.node.forwarding.origin import Origin
 from relaytree.node.forwarding.parent_selection import find_fallback_parents
 from relaytree.node.forwarding.state import Channel, Downstream, NodeState, OutgoingLink, Phase
@@ -29,7 +29,7 @@ from relaytree.node.links.wire import (
     Subscribe,
     UpdateDemand,
 )
-from relaytree.node.recovery import admission_probes, clock_steps, missing_frames, paced_subscriptions, replays
+from relaytree.node.recovery import admission_probes, missing_frames, paced_subscriptions, replays
 from relaytree.node.recovery.expiry_history import encode_history
 from relaytree.node.recovery.ranges import OPEN_END, decode_range
 from relaytree.node.timing import (
@@ -81,6 +81,7 @@ class DownstreamManager:
             _set_viewer_count(downstream, message.viewer_count)
             self._node.note_viewer_count(downstream.channel)
             downstream.spare_kbps, self._node.due_spare_polls[downstream.channel] = message.spare_kbps, None
+            downstream.min_spare_kbps = message.min_spare_kbps
             if message.has_alternative != downstream.has_alternative:
                 downstream.has_alternative = message.has_alternative
                 self._node.mark_changed(downstream.channel)
@@ -395,7 +396,7 @@ class DownstreamManager:
         if not downstream.requested_ranges:  # Otherwise a repair's replay requires the link's tokens.
             grant.expiry_ages = encode_history(buffer.select_expiry_history(), now_s)
         node.send_to_child(link, grant)
-        clock_steps.announce_steps(node, downstream)
+        clock_notices.announce_offsets(node, downstream)
         downstream.grant_sequence = state.last_sequence
         frames.forward_earlier_fragments(downstream)
         if downstream.requested_ranges:

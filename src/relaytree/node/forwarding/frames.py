@@ -195,7 +195,9 @@ def withhold_frame(node: NodeState, channel: Channel, sequence: int, frame: Buff
 
 def create_keepalive(channel: Channel) -> Keepalive:
     stream_state = channel.buffer.last_sequence, channel.has_publisher, channel.ended_sequence
-    return Keepalive(channel.index, channel.watermark, channel.keepalive_watermark, *stream_state)
+    keepalive = Keepalive(channel.index, channel.watermark, channel.keepalive_watermark, *stream_state)
+    keepalive.send_time_ms = channel.keepalive_time_ms
+    return keepalive
 
 
 def receive_channel_state(upstream: Upstream, state: Keepalive) -> bool:
@@ -207,6 +209,7 @@ def receive_channel_state(upstream: Upstream, state: Keepalive) -> bool:
         return False
     channel.keepalive_watermark, channel.has_publisher = state.origin_watermark, state.has_publisher
     channel.ended_sequence = state.ended_sequence
+    channel.keepalive_time_ms = state.send_time_ms + upstream.link.clock.offset_ms
     return True
 
 
@@ -219,6 +222,7 @@ def receive_keepalive(node: NodeState, upstream: Upstream, keepalive: Keepalive)
         _receive_pacing_notice(node, upstream, state, keepalive.kind is KeepaliveKind.IDLE)
     elif receive_channel_state(upstream, keepalive):
         keepalive = msgspec.structs.replace(keepalive, watermark=channel.watermark)
+        keepalive.send_time_ms = channel.keepalive_time_ms
         if channel.pacing_state.is_delayed:  # The origin's request may have waited in a queue.
             keepalive.requested_kbps = channel.pacing_state.requested_kbps
             if keepalive.kind is KeepaliveKind.STALL:
@@ -237,7 +241,7 @@ def _receive_pacing_notice(node: NodeState, upstream: Upstream, state: PacingSta
         if channel.listener is not None:
             channel.listener.set_pacing_wait(state.wait_ms)
             if is_idle:
-                channel.listener.handle_keepalive(channel.buffer.last_sequence, channel.has_publisher)
+                channel.listener.handle_keepalive(channel.buffer.last_sequence, channel.has_publisher, node.clock())
 
 
 def forward_keepalive(node: NodeState, channel: Channel, keepalive: Keepalive) -> None:
@@ -247,4 +251,6 @@ def forward_keepalive(node: NodeState, channel: Channel, keepalive: Keepalive) -
     if channel.listener is not None and keepalive.is_failover_overdue:
         channel.listener.handle_overdue_failover()
     elif channel.listener is not None and keepalive.kind is KeepaliveKind.IDLE:
-        channel.listener.handle_keepalive(keepalive.last_sequence, keepalive.has_publisher)
+        channel.listener.handle_keepalive(
+            keepalive.last_sequence, keepalive.has_publisher, keepalive.send_time_ms / 1000
+        )

@@ -18,6 +18,7 @@ from relaytree.node.forwarding.revocation import check_path_delay
 from relaytree.node.forwarding.state import MIN_UNPLANNED_DELAY_MS, IncomingLink, NodeState, Phase, Upstream
 from relaytree.node.links.wire import (
     FRAME_ROUTING_HEADER,
+    ClockNotice,
     Keepalive,
     PathNotice,
     ReplayLimit,
@@ -50,11 +51,11 @@ def reserve_window(node: NodeState, upstream: Upstream, now_s: float) -> bool:
     return True
 
 
-def hold_message(upstream: Upstream, message: bytes | Keepalive | PathNotice | ReplayLimit) -> None:
+def hold_message(upstream: Upstream, message: bytes | Keepalive | PathNotice | ReplayLimit | ClockNotice) -> None:
     """Keep a frame, a fragment or a control message of a standby, and record how far its path has delivered."""
     assert upstream.standby is not None
     upstream.standby.messages.append(message)
-    if isinstance(message, ReplayLimit):
+    if isinstance(message, ReplayLimit | ClockNotice):
         return
     if isinstance(message, Keepalive | PathNotice):
         watermark, sequence = message.watermark, message.last_sequence

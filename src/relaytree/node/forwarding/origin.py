@@ -14,14 +14,10 @@ from relaytree.model.refusal import Refusal
 from relaytree.model.reports import NodeReport
 from relaytree.model.sizing import REPLAY_DURATION_S, Descriptor, compute_declared_descriptor
 from relaytree.model.token_bucket import TokenBucket
-from relaytree.node.forwarding import frames
+from relaytree.node.forwarding import clock_notices, frames
 from relaytree.node.forwarding.handover_deferrals import HandoverDeferrals
 from relaytree.node.forwarding.handover_fences import HandoverFences
 from relaytree.node.forwarding.pacing import (
-    FULL_LINK_DURATION_S,
-    MAX_STALL_ALLOWANCE_S,
-    MAX_WAIT_S,
-    MIN_STALL_ALLOWANCE_S,
     PEAK_RATE_FACTOR,
     FramePacer,
     WaitingFrame,
@@ -39,10 +35,10 @@ from relaytree.node.links.wire import (
     encode_fragment,
     encode_frame,
 )
-from relaytree.node.recovery import clock_steps, paced_subscriptions, replays, spare_rates
+from relaytree.node.recovery import paced_subscriptions, replays, spare_rates
 from relaytree.node.recovery.paced_queue import PacingState
 from relaytree.node.recovery.stale_frames import MAX_LIVE_LATENESS_S, MIN_SILENCE_S
-from relaytree.node.timing import KEEPALIVE_INTERVAL_S, RECOVERY_BOUND_S
+from relaytree.node.timing import KEEPALIVE_INTERVAL_S, MAX_LATE_DURATION_S, RECOVERY_BOUND_S
 
 # The usual variation of a publisher's delay.
 PUBLISHER_JITTER_S = 0.1
@@ -78,15 +74,12 @@ class _Stream:
     keepalive_time_s: float = 0.0
     poll_time_s: float = 0.0  # Of the next keepalive of a catch-up.
     source: FrameSource = field(default_factory=FrameSource)  # Of the latest frame.
-    has_takeover: bool = False  # The waiting frames include, or have waited behind, a retained GOP.
     stall_request_kbps: int = 0  # Above the mean rate, for the backlog that a stalled publisher is about to send.
     stall_request_end_s: float = -math.inf
     is_end_pending: bool = False  # The publisher has left, and its last frames wait.
     release_time_s: float = -math.inf  # When the latest frame that waited was numbered.
     timely_time_s: float = 0.0  # When the oldest waiting frame was last within the delay bound.
-    stall_allowance_end_s: float = -math.inf  # See `MAX_STALL_ALLOWANCE_S`.
-    spare_time_s: float = 0.0  # When the backlog was last not excessive for the widest path.
-    wall_clock_offset_us: int = 0  # The latest frame's origin time minus its arrival time.
+    next_sequence: int = 0  # After the latest frame that this node has encoded.
     frame_time_s: float = -math.inf  # When the latest frame reached the machine.
     frame_interval_s: float = 0.0  # A moving average.
     backdating_end_s: float = 0.0
@@ -110,7 +103,7 @@ def _is_awaiting_child(stream: _Stream, now_s: float) -> bool:
 
 
 def _is_takeover_recent(stream: _Stream, now_s: float) -> bool:
-    return now_s < stream.source.takeover_time_s + FULL_LINK_DURATION_S
+    return now_s < stream.source.takeover_time_s + RECOVERY_BOUND_S / 2
 
 
 def _estimate_socket_wait_s(stream: _Stream, source: FrameSource, now_s: float) -> float:
@@ -123,11 +116,6 @@ def _estimate_socket_wait_s(stream: _Stream, source: FrameSource, now_s: float) 
         stream.frame_interval_s += INTERVAL_SMOOTHING_FACTOR * (interval_s - stream.frame_interval_s)
     stream.frame_time_s = now_s
     return 0.0
-
-
-def _extend_stall_allowance(stream: _Stream, now_s: float) -> None:
-    if MIN_STALL_ALLOWANCE_S < (stall_s := now_s - stream.frame_time_s) < math.inf:
-        stream.stall_allowance_end_s = max(stream.stall_allowance_end_s, now_s + min(stall_s, MAX_STALL_ALLOWANCE_S))
 
 
 def _expect_burst(stream: _Stream, stall_s: float, resume_time_s: float) -> None:
@@ -148,12 +136,21 @@ def _set_pacing_wait(channel: Channel, wait_s: float, now_s: float) -> None:
     channel.own_pacing_state = PacingState(int(1000 * wait_s))
 
 
-def _send_fragment(channel: Channel, frame: WaitingFrame, size: int, origin_time_us: int) -> None:
+def _encode_next_frame(node: NodeState, stream: _Stream, frame: WaitingFrame, watermark: int) -> bytes:
+    channel, sequence = stream.channel, stream.channel.buffer.last_sequence + 1
+    if sequence > stream.next_sequence:  # The previous frame may be of an origin with another clock.
+        clock_notices.record_offsets(node, channel, {sequence: 0})
+    stream.next_sequence, ingest_time_us = sequence + 1, round(1e6 * frame.arrival_time_s)
+    fields = channel.index, watermark, frame.flags, sequence, frame.origin_time_us
+    return encode_frame(*fields, frame.payload, ingest_time_us)
+
+
+def _send_fragment(node: NodeState, stream: _Stream, frame: WaitingFrame, size: int) -> None:
     """Send the next `size` bytes of the next frame, so that a large one does not block the links' other channels."""
+    channel = stream.channel
     if frame.partial is None:
         frame.partial = PartialFrame(len(frame.payload), receivers=frozenset(channel.get_granted_downstreams()))
-        fields = channel.index, channel.watermark, frame.flags, channel.buffer.last_sequence + 1, origin_time_us
-        frame.message = encode_frame(*fields, frame.payload)
+        frame.message = _encode_next_frame(node, stream, frame, channel.watermark)
     fragment = encode_fragment(MessageKind.LIVE_FRAGMENT, frame.message, frame.partial.forwarded_size, size)
     frame.partial.forwarded_size += size
     frame.partial.chunks.append(memoryview(fragment)[-size:])
@@ -328,7 +325,7 @@ class Origin:
     ) -> int | Refusal:
         stream, now_s, size = self._get_stream(index), self._node.clock(), FRAME_HEADER_SIZE + len(payload)
         channel, pacer = stream.channel, stream.pacer
-        frame = WaitingFrame(payload, flags, source or stream.source, now_s)
+        frame = WaitingFrame(payload, flags, source or stream.source, now_s, origin_time_us)
         if (refusal := self._police_peak_rate(stream, frame.source, size, now_s)) is not None:
             return refusal
         if not self._advance_watermark(channel):
@@ -336,13 +333,11 @@ class Origin:
         if channel.waiting_downstreams:  # They wait for a higher watermark.
             self._node.mark_changed(channel)
         sequence = channel.buffer.last_sequence + len(pacer.frames) + 1
-        _extend_stall_allowance(stream, now_s)
         wait_s = _estimate_socket_wait_s(stream, frame.source, now_s)
-        read_delay_s = max(0.0, now_s - frame.source.clock_read_time_s)
-        self._update_clock_offset(stream, origin_time_us - int(now_s * 1e6), read_delay_s)
-        origin_time_us = max(0, origin_time_us - int(wait_s * 1e6))
+        frame.arrival_time_s = min(now_s - wait_s, frame.source.arrival_time_s)
+        frame.origin_time_us = max(0, origin_time_us - int(wait_s * 1e6))
         if wait_s > REPLAY_DURATION_S:  # Resuming viewers would otherwise request a replay of the whole stall.
-            self._withhold_waiting_frames(stream, origin_time_us)
+            self._withhold_waiting_frames(stream)
             channel.buffer.abandon_frames_before(sequence + 1)
             frame.source.record_sequence(sequence)
             stream.has_unannounced_limit = True
@@ -352,18 +347,17 @@ class Origin:
             replays.forward_replay_limit(self._node, channel)
         if wait_s > MAX_LIVE_LATENESS_S and now_s < stream.stale_end_s:
             pacer.consume_credit(size)
-            self._withhold_waiting_frames(stream, origin_time_us)
-            self._number_frame(stream, frame, origin_time_us, is_live=False)
+            self._withhold_waiting_frames(stream)
+            self._number_frame(stream, frame, is_live=False)
             return sequence
         stream.stale_end_s = 0.0  # Streams may start on this frame, so no later frame may be stale.
         is_unused = not (channel.queues or pacer.frames)
         if not _is_awaiting_child(stream, now_s) and (is_unused or pacer.admit_frame(size, now_s)):
-            self._number_frame(stream, frame, origin_time_us, is_live=True)
+            self._number_frame(stream, frame, is_live=True)
         else:
             self._node.counters.excess_frame_count += 1
             if not pacer.frames:
-                stream.timely_time_s, stream.has_takeover = now_s, False
-            stream.has_takeover |= _is_takeover_recent(stream, now_s)
+                stream.timely_time_s = now_s
             pacer.add_frame(frame)
             self._paced_streams[index] = stream
         return sequence
@@ -396,15 +390,6 @@ class Origin:
                 delay_s = min(delay_s, pacer.compute_wait_s())
         return delay_s
 
-    def _update_clock_offset(self, stream: _Stream, offset_us: int, read_delay_s: float) -> None:
-        """`read_delay_s` between the readings of the two clocks lowers `offset_us` too, and is no step."""
-        channel, step_us = stream.channel, stream.wall_clock_offset_us - offset_us
-        is_step = step_us - read_delay_s * 1e6 > clock_steps.MIN_STEP_US and stream.wall_clock_offset_us != 0
-        stream.wall_clock_offset_us = offset_us
-        if is_step:
-            sequence = channel.buffer.last_sequence + 1  # The waiting frames get the new offset too.
-            clock_steps.record_steps(self._node, channel, {sequence: channel.clock_steps_us.get(sequence, 0) + step_us})
-
     def _police_peak_rate(self, stream: _Stream, source: FrameSource, size: int, now_s: float) -> Refusal | None:
         bucket, get_envelope = stream.peak_bucket, self._node.plan.get_envelope
         bucket.refill_tokens(now_s)
@@ -421,12 +406,11 @@ class Origin:
 
     def _release_frames(self, stream: _Stream, now_s: float) -> None:
         channel, pacer = stream.channel, stream.pacer
-        origin_time_us = max(0, stream.wall_clock_offset_us + int(now_s * 1e6))
         if not (can_publish := self._node.plan.can_publish(channel.index)):
             self.discard_waiting_frames(channel.index, None)
         elif pacer.frames and self._check_catch_up_timeout(stream, now_s):
             self._node.note_slow_path(channel)
-            self._withhold_waiting_frames(stream, origin_time_us)
+            self._withhold_waiting_frames(stream)
         while pacer.frames and not _is_awaiting_child(stream, now_s):
             # A frame that is partly sent is completed before a handover, or the next origin would reuse its number.
             frame = pacer.frames[0]
@@ -434,41 +418,29 @@ class Origin:
             if not size:
                 return
             _set_pacing_wait(channel, now_s - frame.arrival_time_s, now_s)
-            origin_time_us = max(0, stream.wall_clock_offset_us + int(frame.arrival_time_s * 1e6))
             if size < frame.unsent_size:
-                _send_fragment(channel, frame, size, origin_time_us)
+                _send_fragment(self._node, stream, frame, size)
                 return
             stream.release_time_s = now_s
-            self._number_frame(stream, pacer.pop_frame(), origin_time_us, is_live=True)
+            self._number_frame(stream, pacer.pop_frame(), is_live=True)
             if not pacer.frames and channel.index not in self.flowing_channels:
                 self._node.report_callback()
 
     def _check_catch_up_timeout(self, stream: _Stream, now_s: float) -> bool:
         """Return whether the waiting frames must leave as a replay, which ends the streams that cannot get it."""
-        if not self._node.has_leader:  # Then a link without spare rate need not be full.
-            stream.timely_time_s = now_s
-        wait_s = now_s - stream.pacer.frames[0].arrival_time_s
         bound_s = self._node.plan.directory.channels[stream.channel.index].delay_bound_ms / 1000
-        if wait_s < bound_s or (stream.has_takeover and wait_s < REPLAY_DURATION_S):
+        if now_s < stream.pacer.frames[0].arrival_time_s + bound_s:
             stream.timely_time_s = now_s
-        spare_kbps = spare_rates.get_spare_kbps(self._node, stream.channel)
-        if stream.timely_time_s == now_s or not stream.pacer.is_backlog_excessive(spare_kbps):
-            stream.spare_time_s = now_s
-        elif now_s > stream.spare_time_s + FULL_LINK_DURATION_S:
-            return True
-        mean_kbps = self._node.plan.get_descriptor(stream.channel.index).mean_kbps
-        if now_s < stream.stall_allowance_end_s and spare_kbps >= mean_kbps:
-            stream.timely_time_s = now_s
-        return max(wait_s, stream.frame_time_s - stream.timely_time_s) > MAX_WAIT_S
+        return now_s > stream.timely_time_s + MAX_LATE_DURATION_S
 
-    def _withhold_waiting_frames(self, stream: _Stream, origin_time_us: int) -> None:
+    def _withhold_waiting_frames(self, stream: _Stream) -> None:
         while stream.pacer.frames:
-            self._number_frame(stream, stream.pacer.pop_frame(), origin_time_us, is_live=False)
+            self._number_frame(stream, stream.pacer.pop_frame(), is_live=False)
 
-    def _number_frame(self, stream: _Stream, frame: WaitingFrame, origin_time_us: int, is_live: bool) -> None:
+    def _number_frame(self, stream: _Stream, frame: WaitingFrame, is_live: bool) -> None:
         channel = stream.channel
         sequence, watermark = channel.buffer.last_sequence + 1, channel.watermark if is_live else EXCESS_WATERMARK
-        message = encode_frame(channel.index, watermark, frame.flags, sequence, origin_time_us, frame.payload)
+        message = _encode_next_frame(self._node, stream, frame, watermark)
         channel.buffer.add_frame(sequence, message, bool(frame.flags & KEYFRAME_FLAG))
         frame.source.record_sequence(sequence)
         if is_live:
@@ -519,7 +491,7 @@ class Origin:
         if is_idle and now_s < stream.backdating_end_s:  # Older frames may wait in the publisher's socket.
             self._node.channel_deadlines_s[channel] = stream.backdating_end_s
         elif self._is_assigned(channel.index) and self._advance_watermark(channel):
-            channel.keepalive_watermark = channel.watermark
+            channel.keepalive_watermark, channel.keepalive_time_ms = channel.watermark, int(1000 * now_s)
             keepalive, deadline_s = frames.create_keepalive(channel), self._compute_failover_deadline_s(stream)
             is_overdue = is_idle and now_s >= deadline_s
             if is_idle:

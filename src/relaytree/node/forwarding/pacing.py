@@ -16,7 +16,7 @@ from relaytree.node.interface import Buffer, FrameSource
 from relaytree.node.links.fragments import PartialFrame
 from relaytree.node.links.shaper import MIN_LIVE_FRAGMENT_BYTES, TOKEN_WAIT_DURATION_S
 from relaytree.node.links.wire import FRAME_HEADER_SIZE
-from relaytree.node.timing import PARENT_TIMEOUT_S, RECOVERY_BOUND_S
+from relaytree.node.timing import PARENT_TIMEOUT_S
 
 # The largest variation of a publisher's delay after which its frames still conform to the envelope.
 MAX_PUBLISHER_JITTER_S = 0.2
@@ -36,14 +36,6 @@ _INITIAL_WINDOW_S = 0.9
 _REQUEST_STEP = 1.5
 # Once the planner has had time to answer, a request is at most this multiple of what the path provides.
 _MAX_REQUEST_FACTOR = 4
-# If frames arrive behind late ones for this long, some link cannot carry the stream. The streams behind it end.
-MAX_WAIT_S = 5 * RECOVERY_BOUND_S
-# A path with twice the mean rate carries a stall's backlog within the stall's duration. On such a path, that timeout
-# starts later by this duration if it exceeds the first value, and by at most the second.
-MIN_STALL_ALLOWANCE_S, MAX_STALL_ALLOWANCE_S = MAX_WAIT_S / 2, 60.0
-_EXCESSIVE_BACKLOG_S = 0.4 * MAX_WAIT_S  # At the mean rate.
-# A link is *full* if its spare rate stays below this share of the mean rate for this long, although a planner leads.
-FULL_LINK_SHARE, FULL_LINK_DURATION_S = 0.25, RECOVERY_BOUND_S / 2
 
 
 def compute_burst_bytes(descriptor: Descriptor) -> float:
@@ -65,7 +57,8 @@ class WaitingFrame:
     payload: Buffer
     flags: int
     source: FrameSource
-    arrival_time_s: float
+    arrival_time_s: float  # Its ingest time.
+    origin_time_us: int  # The same on the wall clock, which only viewers read.
     partial: PartialFrame | None = None  # Set from its first fragment on. Then it has its sequence number.
     message: bytes = b""  # From which its fragments are cut.
 
@@ -153,12 +146,6 @@ class FramePacer:
 
     def compute_wait_s(self) -> float:
         return self._bucket.compute_wait_s(self._compute_min_size() + FRAME_HEADER_SIZE) if self.frames else math.inf
-
-    def is_backlog_excessive(self, spare_kbps: float) -> bool:
-        """Return whether the frames far exceed the mean rate, which a stall does not cause, and the path is full."""
-        mean_kbps, video_duration_s = self._descriptor.mean_kbps, len(self.frames) * self._frame_interval_s
-        is_long = self._unsent_size * KBIT_PER_BYTE > mean_kbps * max(_EXCESSIVE_BACKLOG_S, 2 * video_duration_s)
-        return is_long and abs(spare_kbps) < FULL_LINK_SHARE * mean_kbps
 
     def update_rate(self, spare_kbps: float, now_s: float) -> None:
         """Start, continue or end a catch-up. `spare_kbps` is negative if a link has a backlog."""

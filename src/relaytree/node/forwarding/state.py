@@ -18,6 +18,7 @@ from relaytree.node.forwarding.channel_table import ChannelTable
 from relaytree.node.interface import Buffer, ChannelListener, NodeCounters
 from relaytree.node.links.bottleneck import BottleneckDetector
 from relaytree.node.links.capacity import CapacityEstimator
+from relaytree.node.links.clock_offset import ClockOffsetEstimator
 from relaytree.node.links.excess_delay import ExcessDelayMeter
 from relaytree.node.links.fragments import FragmentAssembler, PartialFrame
 from relaytree.node.links.heartbeats import HeartbeatTimer
@@ -28,6 +29,7 @@ from relaytree.node.links.wire import (
     MAX_VIEWER_COUNT,
     AdmissionState,
     ChildMessage,
+    ClockNotice,
     Grant,
     Heartbeat,
     Keepalive,
@@ -35,11 +37,14 @@ from relaytree.node.links.wire import (
     ParentMessage,
     PathNotice,
     PathState,
+    Ping,
     Prepare,
     ReplayLimit,
     RequestKind,
+    Subscribe,
     encode_message,
 )
+from relaytree.node.origin_clocks import OriginClocks
 from relaytree.node.recovery.deferred_frames import DeferredFrames
 from relaytree.node.recovery.overload import OverloadState
 from relaytree.node.recovery.paced_queue import NO_PACING, PacedQueue, PacingState
@@ -50,7 +55,9 @@ from relaytree.node.timing import (
     AVOIDANCE_DURATION_S,
     CHILD_TIMEOUT_S,
     HEARTBEAT_INTERVAL_S,
+    KEEPALIVE_INTERVAL_S,
     OVERLAP_DURATION_S,
+    PING_INTERVAL_S,
     RECOVERY_BOUND_S,
     REROUTING_DURATION_S,
     STALL_TIMEOUT_S,
@@ -107,6 +114,7 @@ class IncomingLink:
     move_hold_time_s: float = -math.inf  # When a move last waited because of `unplanned_delay_ms`.
     move_window_kbps: float = 0.0  # The load that moves may still add at `move_window_time_s`.
     move_window_time_s: float = -math.inf
+    clock: ClockOffsetEstimator = field(default_factory=ClockOffsetEstimator)
     lag: LagMeter = field(default_factory=LagMeter)
     capacity: CapacityEstimator = field(default_factory=lambda: CapacityEstimator(LINK_CAPACITY_RETENTION_S))
     bottleneck: BottleneckDetector = field(default_factory=BottleneckDetector)
@@ -218,7 +226,7 @@ class Standby:
     timely_start_s: float  # Since then, the new path has reached every checkpoint in time.
     checkpoint_time_s: float
     checkpoint_sequence: int = 0  # The last frame of the old path at that time.
-    messages: list[bytes | Keepalive | PathNotice | ReplayLimit] = field(default_factory=list)  # Since `grant`.
+    messages: list[bytes | Keepalive | PathNotice | ReplayLimit | ClockNotice] = field(default_factory=list)
 
 
 @dataclass(slots=True, eq=False)
@@ -235,7 +243,7 @@ class Upstream:
     probe_time_s: float = math.inf  # Of the next `CycleProbe`, while the request is pending.
     has_alternative: bool = True  # As last told to the parent.
     viewer_count: int = 0  # As last told to the parent.
-    spare_kbps: int | None = None  # As last told to the parent.
+    spare_rates_kbps: tuple[int, int] | None = None  # As last told to the parent.
     pacing_state: PacingState = NO_PACING  # Of the latest pacing notice.
     is_behind_origin: bool = False  # As last told to the parent.
     requested_ranges: list[FrameRange] = field(default_factory=list)  # As last told to the parent.
@@ -251,6 +259,7 @@ class Upstream:
     watermark: int = 0  # Not updated by the hot path, which raises the channel's watermark directly.
     delay_ms: float = 0.0
     excess_delay_ms: float = 0.0  # Without that of `link`.
+    clock_offsets_ms: dict[int, int] = field(default_factory=dict)  # Of the latest `ClockNotice`.
     notified_state: PathState = PathState.HEALTHY
     failure_time_s: float = -math.inf  # The parent's `Channel.failure_time_s`, on this node's clock.
 
@@ -290,6 +299,7 @@ class Downstream:
     viewer_count: int = 0  # At the child and below it.
     has_alternative: bool = True
     spare_kbps: int | None = None  # Of the widest path from the child to a viewer.
+    min_spare_kbps: int = 0  # Of the narrowest one.
     is_behind_origin: bool = False  # Of `Prepare`.
     next_sequence: int | None = None  # Of `Prepare`, and then of `Subscribe`.
     next_offset: int = 0
@@ -338,6 +348,7 @@ class SparePoll:
     requested_kbps: int = 0
     is_speculative: bool = False  # See `KeepaliveKind.STALL`.
     spare_kbps: int = 0  # Of the widest path from the node to a viewer.
+    min_spare_kbps: int = 0  # Of the narrowest one, without the tokens in its buckets.
 
 
 @dataclass(slots=True, eq=False)
@@ -357,6 +368,7 @@ class Channel:
     has_publisher: bool = False
     ended_sequence: int = 0
     keepalive_watermark: int = 0  # The origin's watermark in the latest keepalive.
+    keepalive_time_ms: int = 0  # When the origin sent that keepalive, on this node's clock.
     downstreams: dict[int, Downstream] = field(default_factory=dict)  # By target.
     waiting_downstreams: dict[int, Downstream] = field(default_factory=dict)  # Those that are not granted.
     active: Upstream | None = None  # Granted.
@@ -371,10 +383,9 @@ class Channel:
     failure_time_s: float = -math.inf  # The node or link that caused the latest outage still worked at this time.
     missing_ranges: list[FrameRange] = field(default_factory=list)  # What viewers here or below wait for.
     is_notice_due: bool = False  # The children do not know of the newest frame, because it was not sent live.
-    stale_times_us: range = range(0)  # The origin times of the frames that count as stale until `stale_end_s`.
+    stale_times_us: range = range(0)  # The ingest times of the frames that count as stale until `stale_end_s`.
     stale_end_s: float = 0.0
-    # The latest backward steps of the origin's wall clock, by the sequence number of the first frame after each.
-    clock_steps_us: dict[int, int] = field(default_factory=dict)
+    clocks: OriginClocks = field(default_factory=OriginClocks)
     paced_sequences: range = range(0)  # The frames of the origin's latest catch-up.
     has_takeover: bool = False  # The node's present catch-up includes a retained GOP.
     own_pacing_state: PacingState = NO_PACING  # Of the frames that an origin sends, or of the latest lost upstream.
@@ -562,7 +573,14 @@ class NodeState:
         fields = link.heartbeats.is_sparse, int(1000 * now_s), wait_ms, is_slow
         return encode_message(Heartbeat(*fields, ping_time_ms))
 
+    def create_ping(self, link: IncomingLink) -> bytes:
+        now_s, interval_s = self.clock(), KEEPALIVE_INTERVAL_S if link.is_source_slow else PING_INTERVAL_S
+        link.ping_time_s = now_s + interval_s * self.generator.uniform(0.8, 1.0)
+        return encode_message(Ping(int(1000 * now_s), link.received_size))
+
     def send_to_parent(self, link: IncomingLink, message: ChildMessage) -> None:
+        if isinstance(message, Subscribe) and link.connection is not None and link.ping_time_s <= self.clock():
+            link.outbox += self.create_ping(link)  # Its answer gives the clock offset before the first frame.
         link.outbox += encode_message(message)
         self.pending_outboxes[link] = None
 

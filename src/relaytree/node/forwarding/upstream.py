@@ -13,7 +13,7 @@ from relaytree.model.rate_requests import Purpose
 from relaytree.model.refusal import Refusal
 from relaytree.model.topology import DEFAULT_DELAY_BOUND_MS
 from relaytree.node import timing
-from relaytree.node.forwarding import frames, moves
+from relaytree.node.forwarding import clock_notices, frames, moves
 from relaytree.node.forwarding.parent_selection import (
     Demand,
     compute_demand,
@@ -41,6 +41,7 @@ from relaytree.node.forwarding.state import (
 from relaytree.node.links.wire import (
     AdmissionNotice,
     AdmissionState,
+    ClockNotice,
     CycleProbe,
     Grant,
     Keepalive,
@@ -58,7 +59,7 @@ from relaytree.node.links.wire import (
     Unsubscribe,
     UpdateDemand,
 )
-from relaytree.node.recovery import admission_probes, clock_steps, missing_frames, replays
+from relaytree.node.recovery import admission_probes, missing_frames, replays
 from relaytree.node.recovery.expiry_history import decode_history
 from relaytree.node.recovery.missed_failovers import select_first_sequence
 from relaytree.node.recovery.ranges import OPEN_END, FrameRange
@@ -68,7 +69,7 @@ MAX_HOP_COUNT = 64
 # As a share of a channel's rate. Successive epochs change limits by less without any new route.
 _MIN_RAISE_SHARE = 0.05
 
-ChannelMessage = Ready | Keepalive | Grant | AdmissionNotice | Refuse | PathNotice | ReplayLimit
+ChannelMessage = Ready | Keepalive | Grant | AdmissionNotice | Refuse | PathNotice | ReplayLimit | ClockNotice
 
 
 def _is_outdated(candidate: Upstream) -> bool:
@@ -152,8 +153,9 @@ class UpstreamManager:
             channel.buffer.note_sequence(message.last_sequence)
             channel.buffer.note_keyframe(message.keyframe_sequence)
             self._node.mark_changed(channel)
-        elif message.clock_steps_us is not None:
-            clock_steps.record_steps(self._node, channel, message.clock_steps_us)
+        elif isinstance(message, ClockNotice):
+            upstream.clock_offsets_ms = message.offsets_ms
+            clock_notices.adopt_parent_offsets(self._node, upstream)
         elif upstream is channel.active:
             replays.receive_replay_limit(self._node, channel, message)
 
@@ -412,7 +414,7 @@ class UpstreamManager:
         if decision is moves.Decision.COMPLETE:
             self._activate_upstream(upstream, standby.grant)
             for message in standby.messages:
-                if isinstance(message, Keepalive | PathNotice | ReplayLimit):
+                if isinstance(message, Keepalive | PathNotice | ReplayLimit | ClockNotice):
                     self.handle_message(upstream.link, message)
                 elif message[0] == MessageKind.FRAME:
                     frames.receive_live_frame(node, upstream, message)
@@ -448,7 +450,8 @@ class UpstreamManager:
             channel.buffer.take_new_holes()
         if previous is None or not previous.is_healthy:
             is_repetition = channel.has_missed_failover or self._is_late_failover(channel, grant)
-            replay_limit = select_first_sequence(channel, grant) if is_repetition else grant.replay_limit
+            definition = node.plan.directory.channels[channel.index]
+            replay_limit = select_first_sequence(channel, definition, grant) if is_repetition else grant.replay_limit
             channel.has_missed_failover = channel.was_live_at_failover = False
             channel.buffer.abandon_frames_before(replay_limit)
             replays.forward_replay_limit(node, channel)
@@ -700,6 +703,16 @@ class UpstreamManager:
             # Each epoch permits a retry. Without epochs, the backoff would outlast the streams that wait.
             is_urgent |= is_epoch_overdue(node, channel) and not (channel.overload or channel.is_path_slow(now_s))
             self._schedule_retry(channel, now_s, timing.MAX_RETRY_DELAY_S / (2 if is_urgent else 1))
+            if (
+                channel.loss_time_s
+                and channel.refusal
+                and channel.refusal.reason == "capacity"
+                and not channel.overload
+            ):
+                # Rate may become free at any time, so the last moments of the streams have a retry at each check.
+                start_s = channel.loss_time_s + timing.REPAIR_DURATION_S
+                if now_s < channel.loss_time_s + timing.GAP_TIMEOUT_S:
+                    channel.retry_time_s = min(channel.retry_time_s, max(start_s, now_s + timing.CHECK_INTERVAL_S / 2))
         if not channel.is_blocked and channel.watcher is not None and channel.overload is None:
             node.report_callback()
         channel.is_blocked = True
@@ -785,7 +798,7 @@ class UpstreamManager:
             has_changed = is_available != upstream.has_alternative or has_count_changed(upstream.viewer_count, count)
             if has_changed and upstream.is_subscribed:
                 upstream.has_alternative, upstream.viewer_count = is_available, count
-                update = UpdateDemand(channel.index, is_available, count, upstream.spare_kbps)
+                update = UpdateDemand(channel.index, is_available, count, *upstream.spare_rates_kbps or (None, 0))
                 self._node.send_to_parent(upstream.link, update)
 
 

@@ -23,7 +23,7 @@ from relaytree.node.timing import (
 )
 
 Role = Literal["main", "backup"]
-Frame = tuple[bytes, int]  # Payload and flags.
+Frame = tuple[bytes, int, float, int]  # Payload, flags, and its arrival on the monotonic and on the wall clock.
 
 # A publisher whose next frame is this late yields to one that stands by. Encoders stall for up to 0.5 s.
 TAKEOVER_TIMEOUT_S = 0.3 * RECOVERY_BOUND_S
@@ -143,7 +143,7 @@ class ChannelInput:
             publisher.flow_start_s = now_s
         if publisher is not self._selected and self._can_take_over(publisher, now_s):
             self._selected = publisher
-        publisher.frame_time_s = publisher.source.clock_read_time_s = now_s
+        publisher.frame_time_s = now_s
         publisher.frame_count += 1
         publisher.size_bytes += len(payload)
         is_keyframe = flags & KEYFRAME_FLAG != 0
@@ -158,7 +158,7 @@ class ChannelInput:
             if publisher.keyframe_time_s > -math.inf:
                 publisher.keyframe_intervals_s.append(now_s - publisher.keyframe_time_s)
             publisher.keyframe_time_s = now_s
-        frames = [(payload, flags)]
+        frames = [(payload, flags, now_s, time_us)]
         if not is_published:
             publisher.is_standing_by = True
             publisher.retain_frame(frames[0], now_s)
@@ -172,9 +172,10 @@ class ChannelInput:
             publisher.is_standing_by, publisher.retained_frames = not frames, []
             if len(frames) > 1:
                 publisher.source.takeover_time_s = now_s
-        # Retained frames get the present time too, because edges infer from it when a frame leaves the buffers.
-        for frame in frames:
-            result = self._data_plane.publish_frame(self._channel, *frame, time_us, publisher.source)
+        for frame_payload, frame_flags, arrival_time_s, origin_time_us in frames:
+            source = publisher.source
+            source.arrival_time_s = arrival_time_s
+            result = self._data_plane.publish_frame(self._channel, frame_payload, frame_flags, origin_time_us, source)
             if isinstance(result, Refusal):
                 return result
             self._was_origin_inactive = False
@@ -236,9 +237,9 @@ class ChannelInput:
         publisher.size_bytes += len(payload)
         publisher.meter.record_frame(len(payload), False, False, now_s)
         if publisher.is_standing_by or not self.is_published(publisher):
-            publisher.retain_frame((payload, 0), now_s)
+            publisher.retain_frame((payload, 0, now_s, time_us), now_s)
             return None
-        publisher.source.clock_read_time_s = now_s
+        publisher.source.arrival_time_s = now_s
         result = self._data_plane.publish_frame(self._channel, payload, 0, time_us, publisher.source)
         publisher.source.stall_time_s = now_s + self._get_frame_interval_s(publisher) + MIN_STALL_DURATION_S
         return result if isinstance(result, Refusal) else None
@@ -290,6 +291,9 @@ class ChannelInput:
             max_age_s = max(interval_s - MAX_HANDOVER_KEYFRAME_WAIT_S, timely_age_s)
         else:
             max_age_s = max(interval_s, definition.keyframe_interval_s) - MAX_KEYFRAME_WAIT_S
+        backlog_bytes = sum(len(retained[0]) for retained in publisher.retained_frames[:-1])
+        if not self._data_plane.can_drain_backlog(self._channel, backlog_bytes):
+            return []
         return publisher.retained_frames if age_s <= max(max_age_s, 0.0) else []
 
     def _can_take_over(self, publisher: Publisher, now_s: float) -> bool:

@@ -14,9 +14,8 @@ from relaytree.model import link_floor
 from relaytree.model.link_floor import BIN_COUNT, BIN_DURATION_S, WINDOW_S
 from relaytree.model.sizing import KBIT_PER_BYTE, compute_required_kbps
 from relaytree.node.forwarding.state import Channel, NodeState, OutgoingLink
-from relaytree.node.interface import read_origin_time_us, sum_clock_steps_us
 from relaytree.node.links.shaper import Shaper
-from relaytree.node.links.wire import EXCESS_WATERMARK, FRAME_HEADER
+from relaytree.node.links.wire import EXCESS_WATERMARK, FRAME_ROUTING_HEADER
 
 # From a burst on a link until its last frames have reached this node.
 MEASUREMENT_DELAY_S = 0.5
@@ -55,7 +54,7 @@ class FloorMonitor:
         """Update the floors. Yields each channel after reading its buffer."""
         node = self._node
         newest_times_us = {
-            channel: read_origin_time_us(frame)
+            channel: channel.clocks.read_ingest_time_us(frame)
             for channel in node.channels.values()
             if channel.downstreams and (frame := channel.buffer.get(channel.buffer.last_sequence)) is not None
         }
@@ -116,12 +115,10 @@ def _has_burst(link: OutgoingLink) -> bool:
 
 def _read_bins(channel: Channel, end_time_us: int) -> list[float]:
     """Return the kbit of the channel's frames in each bin. Frames above its envelope do not raise a floor."""
-    sizes_kbit, steps_us = [0.0] * BIN_COUNT, channel.clock_steps_us
-    end_time_us += sum_clock_steps_us(steps_us, channel.buffer.last_sequence)
+    sizes_kbit = [0.0] * BIN_COUNT
     for frame in channel.buffer.values():
-        _, _, watermark, _, _, _, sequence, time_us = FRAME_HEADER.unpack_from(frame)
-        if steps_us:  # Unadjusted, the frames before and after a step would share bins, as a burst does.
-            time_us += sum_clock_steps_us(steps_us, sequence)
+        _, _, watermark, _, _, sequence = FRAME_ROUTING_HEADER.unpack_from(frame)
+        time_us = channel.clocks.read_ingest_time_us(frame)
         index = BIN_COUNT - 1 - (end_time_us - time_us) // _BIN_DURATION_US
         if 0 <= index < BIN_COUNT and watermark != EXCESS_WATERMARK and sequence not in channel.paced_sequences:
             sizes_kbit[index] += len(frame) * KBIT_PER_BYTE

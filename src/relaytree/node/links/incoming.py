@@ -1,9 +1,10 @@
 """The links from parents: following the plan, connecting, receiving, pings and failure detection."""
 
+import math
 from collections.abc import Iterable, Sequence
 
 from relaytree.model.refusal import Refusal
-from relaytree.node.forwarding import frames, moves
+from relaytree.node.forwarding import clock_notices, frames, moves
 from relaytree.node.forwarding.state import IncomingLink, NodeState, Phase
 from relaytree.node.forwarding.upstream import UpstreamManager
 from relaytree.node.links.shaper import TOKEN_WAIT_DURATION_S, Connection
@@ -24,12 +25,13 @@ from relaytree.node.timing import (
     MAX_RETRY_DELAY_S,
     MAX_SUSPICION_EXTENSION_S,
     PARENT_TIMEOUT_S,
-    PING_INTERVAL_S,
     RECOVERY_BOUND_S,
     SUSPICION_TIMEOUT_S,
 )
 
 MAX_OUTBOX_BYTES = 4 << 20
+# While a queue or a pause has made the clock offset uncertain, up to this many pings follow each other at once.
+_MAX_INITIAL_PING_COUNT = 4
 
 
 class IncomingLinkManager:
@@ -156,6 +158,9 @@ class IncomingLinkManager:
         link.extra_silence_s = KEEPALIVE_INTERVAL_S if heartbeat.is_sparse else 0.0
         link.lag.record_heartbeat(heartbeat, link.received_size, now_s <= node.overload.stall_end_s, now_s)
         link.delay.record_heartbeat(heartbeat, now_s)
+        if link.clock.record_heartbeat(heartbeat, now_s):
+            for upstream in link.upstreams.values():
+                clock_notices.adopt_parent_offsets(node, upstream)
         if heartbeat.token_wait_ms:
             link.bottleneck.record_token_wait(now_s)
         if heartbeat.is_slow and not node.overload.is_shortage_widespread(now_s):
@@ -163,6 +168,9 @@ class IncomingLinkManager:
         if heartbeat.ping_time_ms is not None:
             link.round_trips_ms.append(now_s * 1000 - heartbeat.ping_time_ms - heartbeat.token_wait_ms)
             link.min_round_trip_ms = min(link.min_round_trip_ms, now_s * 1000 - heartbeat.ping_time_ms)
+            is_uncertain = link.clock.max_error_ms > link.row.fixed_delay_ms
+            if is_uncertain and link.clock.ping_count < _MAX_INITIAL_PING_COUNT:
+                node.send_to_parent(link, Ping(int(1000 * now_s)))
 
     def update_links(self) -> None:
         node = self._node
@@ -204,6 +212,9 @@ class IncomingLinkManager:
         was_reachable = link.is_reachable
         link.connection, link.failure_count, link.is_silent = connection, 0, False
         link.receive_time_s = self._node.clock() + link.answer_delay_s
+        link.ping_time_s = -math.inf
+        if link.upstreams:
+            link.outbox[:0] = self._node.create_ping(link)
         self._node.pending_outboxes[link] = None
         if not was_reachable:
             self._handle_reachable_source(link)
@@ -297,6 +308,5 @@ class IncomingLinkManager:
         if (is_silent and silence_s > PARENT_TIMEOUT_S) or len(link.outbox) > MAX_OUTBOX_BYTES:
             self.close_link(link)
         elif link.ping_time_s <= now_s:
-            interval_s = KEEPALIVE_INTERVAL_S if link.is_source_slow else PING_INTERVAL_S
-            link.ping_time_s = now_s + interval_s * node.generator.uniform(0.8, 1.0)
-            node.send_to_parent(link, Ping(int(now_s * 1000), link.received_size))
+            link.outbox += node.create_ping(link)
+            node.pending_outboxes[link] = None

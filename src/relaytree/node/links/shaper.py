@@ -14,7 +14,7 @@ from typing import Protocol
 from relaytree.model.rate_requests import Purpose
 from relaytree.model.sizing import BURST_DURATION_S, BURST_SIZE_BYTES, Load, compute_burst_kbit
 from relaytree.model.token_bucket import TokenBucket
-from relaytree.node.interface import Buffer, read_adjusted_time_us
+from relaytree.node.interface import Buffer
 from relaytree.node.links.wire import (
     FRAGMENT_HEADER_SIZE,
     FRAME_ROUTING_HEADER,
@@ -24,6 +24,7 @@ from relaytree.node.links.wire import (
     is_end_of_frame,
     split_frames,
 )
+from relaytree.node.origin_clocks import OriginClocks
 from relaytree.node.recovery.replay_queue import QueuedFrame, ReplayQueue
 from relaytree.node.timing import RESPONSE_MARGIN_S, SUSPICION_TIMEOUT_S
 
@@ -158,21 +159,23 @@ class Shaper:
             return 0.0
         return max(0.0, self.compute_deficit_bytes(now_s) - self.bucket.capacity) / self.bucket.rate
 
-    def measure_backlog(self, clock_steps_us: Mapping[int, Mapping[int, int]]) -> dict[int, tuple[int, float]]:
-        """Return by channel the bytes of the live frames in the backlog, and the seconds of origin time they span.
-
-        `clock_steps_us` has `Channel.clock_steps_us` by channel.
-        """
+    def measure_backlog(self, clocks: Mapping[int, OriginClocks]) -> dict[int, tuple[int, float]]:
+        """Return by channel the bytes of the live frames in the backlog, and the seconds of ingest time they span."""
         messages: dict[int, list[Buffer]] = {}
         for message in islice(self._backlog, self._is_inside_message, None):
             if message[0] in _LIVE_KINDS:
                 messages.setdefault(FRAME_ROUTING_HEADER.unpack_from(message)[1], []).append(message)
         backlog = {}
         for channel, frames in messages.items():
-            steps_us = clock_steps_us.get(channel, {})
-            span_us = read_adjusted_time_us(frames[-1], steps_us) - read_adjusted_time_us(frames[0], steps_us)
+            read_time_us = (clocks.get(channel) or OriginClocks()).read_ingest_time_us
+            span_us = read_time_us(frames[-1]) - read_time_us(frames[0])
             backlog[channel] = sum(map(len, frames)), span_us / 1e6
         return backlog
+
+    def find_oldest_frame(self) -> Buffer | None:
+        """Return the first live frame or fragment of the backlog of which nothing is sent."""
+        messages = islice(self._backlog, self._is_inside_message, None)
+        return next((message for message in messages if message[0] in _LIVE_KINDS), None)
 
     def remove_backlog_frames(self, retained_channels: Container[int] = ()) -> list[Buffer]:
         """Remove the frames of the backlog, except for its first message. Return the last message of each."""

@@ -1,6 +1,6 @@
 """The messages of a link, after its handshake. The first byte of each is a `MessageKind`; integers are big-endian.
 
-frame     kind, channel (2), watermark (8), then a record of the frames API. Relays forward these bytes unchanged.
+frame     kind, channel (2), watermark (8), ingest time (8), then a record of the frames API. Relays change no byte.
 fragment  the header of a frame, with another kind; offset (4) and size (4) of a part of its payload; then that part.
 control   kind, length (4), then a MessagePack array.
 """
@@ -16,11 +16,11 @@ from relaytree.model.rate_requests import Purpose
 from relaytree.model.records import MAX_FRAME_SIZE_BYTES, RecordKind
 from relaytree.model.refusal import Refusal
 
-# kind, channel, watermark, record kind, flags, length, sequence, origin_time_us
-FRAME_HEADER = struct.Struct("!BHQBBIQQ")
+# kind, channel, watermark, ingest_time_us, record kind, flags, length, sequence, origin_time_us
+FRAME_HEADER = struct.Struct("!BHQqBBIQQ")
 # The fields that a relay reads: kind, channel, watermark, flags, length, sequence. The counters are read as signed,
 # so that one above the range of `Counter` is negative, and its frame is discarded as old.
-FRAME_ROUTING_HEADER = struct.Struct("!BHqxBIq8x")
+FRAME_ROUTING_HEADER = struct.Struct("!BHq9xBIq8x")
 FRAME_HEADER_SIZE = FRAME_HEADER.size
 MAX_FRAME_MESSAGE_SIZE = FRAME_HEADER_SIZE + MAX_FRAME_SIZE_BYTES
 MESSAGE_HEADER = struct.Struct("!BI")
@@ -39,6 +39,7 @@ ChannelIndex = Annotated[int, msgspec.Meta(ge=0, le=0xFFFF)]
 Counter = Annotated[int, msgspec.Meta(ge=0, le=2**63 - 1)]
 ShortDuration = Annotated[int, msgspec.Meta(ge=0, le=10_000)]
 ViewerCount = Annotated[int, msgspec.Meta(ge=0, le=MAX_VIEWER_COUNT)]
+SignedTime = Annotated[int, msgspec.Meta(ge=-(2**52), le=2**52)]
 Delay = Annotated[float, msgspec.Meta(ge=0, le=1e9)]
 SequenceRange = tuple[Counter, Counter]  # The first sequence number, and the one after the last.
 # The sequence number after the expired frames, and the frame count and age in ms of each recent expiry, newest first.
@@ -124,6 +125,7 @@ class UpdateDemand(Message, tag=2):
     viewer_count: ViewerCount
     # While keepalives arrive: the rate above the channel's mean that the widest path to a viewer can carry.
     spare_kbps: Annotated[int, msgspec.Meta(ge=-MAX_RATE_KBPS, le=MAX_RATE_KBPS)] | None = None
+    min_spare_kbps: Counter = 0  # The same for the narrowest path.
 
 
 class RequestedRange(Message):
@@ -145,7 +147,7 @@ class Unsubscribe(Message, tag=4):
 
 
 class Ping(Message, tag=5):
-    send_time_ms: Counter
+    send_time_ms: SignedTime
     received_size: Counter = 0  # The child has read at least this many bytes since the handshake.
 
 
@@ -176,6 +178,7 @@ class Keepalive(Message, tag=7):
     # Set in a pacing notice (`recovery.paced_subscriptions`). Its counters are 0, so an earlier release ignores it.
     wait_ms: Counter | None = None
     lag_ms: Counter = 0
+    send_time_ms: SignedTime = 0  # When the origin sent it, on the parent's monotonic clock.
 
 
 class Grant(Message, tag=8):
@@ -223,18 +226,22 @@ class ReplayLimit(Message, tag=11):
     channel: ChannelIndex
     first_sequence: Counter
     retained_range: SequenceRange | None = None  # Frames below `first_sequence` that a resume can still request.
-    # By sequence number, of the first frames of resumes. Then `first_sequence` is 0, which earlier releases ignore.
-    origin_times_us: dict[Counter, int] | None = None
+    # By sequence number and on the parent's clock, of the first frames of resumes. Then `first_sequence` is 0.
+    ingest_times_us: dict[Counter, int] | None = None
     expiry_ages: ExpiryAges | None = None  # They show whether a resume was still buffered at its request.
-    clock_steps_us: dict[Counter, Counter] | None = None  # `Channel.clock_steps_us`. Then `first_sequence` is 0 too.
+
+
+class ClockNotice(Message, tag=27):
+    channel: ChannelIndex
+    offsets_ms: dict[Counter, SignedTime]  # The parent's `OriginClocks.offsets_ms`.
 
 
 class Heartbeat(Message, tag=12):
     is_sparse: bool  # Until the next heartbeat, the link may be silent for as long as an idle channel is.
-    send_time_ms: Counter  # On the sender's monotonic clock, when it was queued behind the live frames.
+    send_time_ms: SignedTime  # On the sender's monotonic clock, when it was queued behind the live frames.
     token_wait_ms: ShortDuration = 0  # The part of its delay that the link's reservation causes.
     is_slow: bool = False  # The sender itself receives or forwards frames late.
-    ping_time_ms: Counter | None = None  # Set in the answer to a `Ping`.
+    ping_time_ms: SignedTime | None = None  # Set in the answer to a `Ping`.
 
 
 class CycleProbe(Message, tag=14):
@@ -250,7 +257,9 @@ class CycleProbe(Message, tag=14):
 ChildMessage: TypeAlias = (
     Prepare | Subscribe | UpdateDemand | RequestFrames | Unsubscribe | Ping | LagReport | CycleProbe
 )
-ParentMessage: TypeAlias = Ready | Keepalive | Grant | AdmissionNotice | Refuse | PathNotice | ReplayLimit | Heartbeat
+ParentMessage: TypeAlias = (
+    Ready | Keepalive | Grant | AdmissionNotice | Refuse | PathNotice | ReplayLimit | ClockNotice | Heartbeat
+)
 
 _encoder = msgspec.msgpack.Encoder()
 _child_decoder: msgspec.msgpack.Decoder[ChildMessage] = msgspec.msgpack.Decoder(ChildMessage)
@@ -277,9 +286,15 @@ def decode_parent_message(data: bytes) -> ParentMessage:
 
 
 def encode_frame(
-    channel: int, watermark: int, flags: int, sequence: int, origin_time_us: int, payload: bytes | memoryview
+    channel: int,
+    watermark: int,
+    flags: int,
+    sequence: int,
+    origin_time_us: int,
+    payload: bytes | memoryview,
+    ingest_time_us: int = 0,
 ) -> bytes:
-    fields = (channel, watermark, RecordKind.FRAME, flags, len(payload), sequence, origin_time_us)
+    fields = (channel, watermark, ingest_time_us, RecordKind.FRAME, flags, len(payload), sequence, origin_time_us)
     return FRAME_HEADER.pack(MessageKind.FRAME, *fields) + payload
 
 

@@ -1,19 +1,22 @@
 """Where the streams of a node continue after it has adopted an origin failover late."""
 
+from relaytree.model import topology
 from relaytree.model.records import RECORD_HEADER
 from relaytree.node.forwarding.state import Channel
 from relaytree.node.interface import RECORD_OFFSET
 from relaytree.node.links.wire import Grant
+from relaytree.node.timing import RECOVERY_BOUND_S
 
 _PACKET_SIZE, _SYNC_BYTE = 188, 0x47
 
 
-def select_first_sequence(channel: Channel, grant: Grant) -> int:
-    """Return the next live frame, or for MPEG-TS the latest buffered keyframe, without which a player would freeze."""
-    keyframe_sequence = grant.keyframe_sequence or 0
-    if keyframe_sequence >= grant.replay_limit and _is_transport_stream(channel):
-        return keyframe_sequence
-    return grant.state.last_sequence + 1
+def select_first_sequence(channel: Channel, definition: topology.Channel, grant: Grant) -> int:
+    """Return the next live frame, or the latest keyframe if an MPEG-TS player would wait too long for the next one."""
+    keyframe_sequence, live_sequence = grant.keyframe_sequence or 0, grant.state.last_sequence + 1
+    wait_s = definition.keyframe_interval_s - (live_sequence - keyframe_sequence) / definition.fps
+    if 0 <= wait_s <= RECOVERY_BOUND_S or keyframe_sequence < grant.replay_limit or not _is_transport_stream(channel):
+        return live_sequence
+    return keyframe_sequence
 
 
 def _is_transport_stream(channel: Channel) -> bool:

@@ -48,7 +48,6 @@ class PacedQueue:
         self.announcement_time_s = now_s
         self.progress_time_s = now_s  # When the end of a frame or a keepalive last left.
         self.empty_time_s = self.timely_time_s = now_s  # When no message last waited, and when none was late.
-        self.spare_time_s = now_s  # When the link was last not known to be full.
         self.has_takeover = False  # It has received a retained GOP.
         self._sent_size = 0  # Of the first message's payload.
 

@@ -10,16 +10,13 @@ import math
 from collections.abc import Sequence
 
 from relaytree.model.admission import add_load
-from relaytree.model.sizing import KBIT_PER_BYTE, RATE_MARGIN, REPLAY_DURATION_S, compute_burst_kbit
+from relaytree.model.sizing import KBIT_PER_BYTE, RATE_MARGIN, compute_burst_kbit
 from relaytree.node.forwarding.pacing import (
-    FULL_LINK_DURATION_S,
-    FULL_LINK_SHARE,
-    MAX_WAIT_S,
     compute_burst_bytes,
     update_request_kbps,
 )
 from relaytree.node.forwarding.state import Channel, Downstream, NodeState, OutgoingLink
-from relaytree.node.interface import Buffer, read_origin_time_us
+from relaytree.node.interface import Buffer
 from relaytree.node.links.shaper import LIVE_FRAGMENT_DURATION_S, SPARE_BYTES
 from relaytree.node.links.wire import (
     Keepalive,
@@ -35,6 +32,7 @@ from relaytree.node.timing import (
     CHECK_INTERVAL_S,
     HEARTBEAT_INTERVAL_S,
     KEEPALIVE_INTERVAL_S,
+    MAX_LATE_DURATION_S,
     PARENT_TIMEOUT_S,
     RECOVERY_BOUND_S,
 )
@@ -54,9 +52,9 @@ def start_pacing(
         downstream.paced_queue = downstream.link.paced_queues[downstream] = queue
         replays.update_queues(node, channel)
         for frame in backlog:
-            age_ms = max(0, read_origin_time_us(backlog[-1]) - read_origin_time_us(frame)) // 1000
+            age_ms = 1000 * now_s - channel.clocks.read_ingest_time_us(frame) / 1000
             queue.new_messages.append(frame)
-            queue.collect_messages(channel.pacing_state.wait_ms + age_ms, now_s)
+            queue.collect_messages(max(0, int(age_ms - channel.delay_ms)), now_s)
 
 
 def collect_messages(channel: Channel, now_s: float) -> None:
@@ -112,11 +110,11 @@ def check_queues(node: NodeState, link: OutgoingLink, now_s: float) -> None:
             queue.requested_kbps = update_request_kbps(
                 queue.requested_kbps, queue.size_bytes, descriptor, provided_kbps
             )
-            if _check_timeout(node, downstream, queue, spare_kbps, now_s):
+            if _check_timeout(node, downstream, queue, now_s):
                 _abandon_backlog(node, downstream, queue, now_s)
         else:
             queue.requested_kbps = 0
-            queue.empty_time_s = queue.timely_time_s = queue.spare_time_s = now_s
+            queue.empty_time_s = queue.timely_time_s = now_s
         is_used = queue.messages or queue.new_messages or queue.announced_state.is_delayed
         if not (is_used or _is_catching_up(node, downstream.channel)):
             del link.paced_queues[downstream]
@@ -185,23 +183,14 @@ def _send_notice(node: NodeState, downstream: Downstream, queue: PacedQueue, now
         downstream.output_queue.append(encode_message(notice))
 
 
-def _check_timeout(node: NodeState, downstream: Downstream, queue: PacedQueue, spare_kbps: float, now_s: float) -> bool:
-    """Return whether the link cannot carry the backlog. Without a leader, one without spare rate need not be full."""
-    wait_s = queue.get_wait_s(now_s)
-    required_kbps = min(FULL_LINK_SHARE * downstream.load[0], queue.size_bytes * KBIT_PER_BYTE / MAX_WAIT_S)
-    # The link may be on the widest path, for which the origin is still waiting.
-    if spare_kbps >= required_kbps or not node.has_leader or _is_catching_up(node, downstream.channel):
-        queue.spare_time_s = now_s
-    if wait_s < node.plan.directory.channels[downstream.channel.index].delay_bound_ms / 1000:
+def _check_timeout(node: NodeState, downstream: Downstream, queue: PacedQueue, now_s: float) -> bool:
+    """Return whether the streams behind the backlog have ended, so that it only keeps new viewers out."""
+    channel, wait_s = downstream.channel, queue.get_wait_s(now_s)
+    bound_s = node.plan.directory.channels[channel.index].delay_bound_ms / 1000
+    if wait_s + (queue.messages[0].earlier_wait_ms + downstream.notified_delay_ms) / 1000 < bound_s:
         queue.timely_time_s = now_s
-        return False
-    if downstream.channel.is_path_slow(now_s):  # As after the origin has abandoned the rest of the backlog.
-        return True
-    # A takeover must end no stream. Its retained GOP is at most `REPLAY_DURATION_S` long.
-    if not node.has_leader or (queue.has_takeover and wait_s < REPLAY_DURATION_S):
-        queue.timely_time_s = queue.spare_time_s = now_s
-    is_link_full = min(wait_s, now_s - queue.spare_time_s) > FULL_LINK_DURATION_S
-    return is_link_full or max(wait_s, now_s - queue.timely_time_s) > MAX_WAIT_S
+    # A path is also slow after an ancestor has abandoned the rest of the backlog.
+    return now_s > queue.timely_time_s + MAX_LATE_DURATION_S or (wait_s >= bound_s and channel.is_path_slow(now_s))
 
 
 def _abandon_backlog(node: NodeState, downstream: Downstream, queue: PacedQueue, now_s: float) -> None:

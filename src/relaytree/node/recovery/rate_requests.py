@@ -25,6 +25,7 @@ from relaytree.node.timing import (
 REQUEST_MARGIN = 1.25
 # Frames that a fault has delayed exceed their channels' mean rates and planned burst by less than this share.
 _MAX_DELAYED_SURPLUS_SHARE = 0.1
+_MAX_OLD_SURPLUS_SHARE = 0.5  # If their age shows that delay. It covers a publisher that sends batches.
 
 
 def check_backlog(node: NodeState, link: OutgoingLink, now_s: float) -> None:
@@ -131,13 +132,16 @@ def _update_request(node: NodeState, link: OutgoingLink, rates_kbps: list[float]
 
 
 def _measure_backlog(link: OutgoingLink) -> dict[int, tuple[int, float]]:
-    return link.shaper.measure_backlog({index: each.channel.clock_steps_us for index, each in link.downstreams.items()})
+    return link.shaper.measure_backlog(
+        {index: downstream.channel.clocks for index, downstream in link.downstreams.items()}
+    )
 
 
-def _has_publisher_burst(link: OutgoingLink) -> bool:
+def _has_publisher_burst(node: NodeState, link: OutgoingLink, now_s: float) -> bool:
     """Return whether the backlog's frames left their origins as a burst. A fault only compresses them on the way."""
+    max_share = _MAX_OLD_SURPLUS_SHARE if _is_backlog_old(node, link, now_s) else _MAX_DELAYED_SURPLUS_SHARE
     surplus_kbit = sum(
-        (1 - _MAX_DELAYED_SURPLUS_SHARE) * size * KBIT_PER_BYTE - link.downstreams[index].load[0] * span_s
+        (1 - max_share) * size * KBIT_PER_BYTE - link.downstreams[index].load[0] * span_s
         for index, (size, span_s) in _measure_backlog(link).items()
         if index in link.downstreams
     )
@@ -170,13 +174,24 @@ def _drop_stale_frames(node: NodeState, link: OutgoingLink, waits_for_tokens: bo
     excess_s = shaper.backlog_bytes / shaper.bucket.rate - link.row.queue_delay_ms / 1000
     link.late_check_count = link.late_check_count + 1 if excess_s > 0 else 0
     now_s = node.clock()
-    if now_s < shaper.burst_end_s or (excess_s > 0 and _has_publisher_burst(link)):
+    if now_s < shaper.burst_end_s or (excess_s > 0 and _has_publisher_burst(node, link, now_s)):
         shaper.burst_end_s = now_s + WINDOW_S if excess_s > 0 else shaper.burst_end_s
         overflow_s = excess_s - 2 * _compute_stale_excess_s(link)
         if overflow_s > 0 and link.late_check_count * CHECK_INTERVAL_S > STALL_TIMEOUT_S:
             _shed_backlog(node, link, overflow_s * shaper.bucket.rate)
     elif excess_s > _compute_max_excess_s(link, now_s):
         _withhold_backlog(node, link, retained_channels=())
+
+
+def _is_backlog_old(node: NodeState, link: OutgoingLink, now_s: float) -> bool:
+    """Return whether the first frame is older than any at the start of a burst on this link."""
+    frame = link.shaper.find_oldest_frame()
+    if frame is None or (downstream := link.downstreams.get(FRAME_ROUTING_HEADER.unpack_from(frame)[1])) is None:
+        return False
+    channel = downstream.channel
+    age_ms = 1000 * now_s - channel.clocks.read_ingest_time_us(frame) / 1000
+    planned_age_ms = channel.delay_ms + channel.pacing_state.wait_ms + link.row.queue_delay_ms
+    return age_ms > planned_age_ms + 1000 * SUSPICION_TIMEOUT_S
 
 
 def _shed_backlog(node: NodeState, link: OutgoingLink, excess_bytes: float) -> None:

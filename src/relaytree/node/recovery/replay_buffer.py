@@ -4,7 +4,7 @@ from collections.abc import Iterator, Mapping
 from itertools import chain
 
 from relaytree.node.forwarding.channel_table import ChannelTable
-from relaytree.node.interface import Buffer, read_origin_time_us
+from relaytree.node.interface import Buffer
 from relaytree.node.links.wire import EXCESS_WATERMARK, FRAME_HEADER, SequenceRange
 from relaytree.node.recovery.expiry_history import ExpiryHistory
 
@@ -31,7 +31,7 @@ class ReplayBuffer(Mapping[int, Buffer]):
         self._replay_limit = 1
         self.parent_retained_range: SequenceRange | None = None  # Of the parent's latest `Grant` or `ReplayLimit`.
         self.parent_expiry_history = ExpiryHistory()  # Of the same message.
-        self.announced_times_us: dict[int, int] = {}  # By sequence number, from `ReplayLimit.origin_times_us`.
+        self.announced_times_us: dict[int, int] = {}  # `ReplayLimit.ingest_times_us`, on this node's clock.
 
     @property
     def last_sequence(self) -> int:
@@ -140,10 +140,6 @@ class ReplayBuffer(Mapping[int, Buffer]):
         if self.parent_expiry_history.stop_sequence > self.expired_sequence:
             return self.parent_expiry_history
         return self.table.create_expiry_history(self.slot)
-
-    def find_origin_time_us(self, sequence: int) -> int | None:
-        frame = self.get(sequence)
-        return self.announced_times_us.get(sequence) if frame is None else read_origin_time_us(frame)
 
     def is_frame_demoted(self, sequence: int) -> bool:
         frame = self.get(sequence)

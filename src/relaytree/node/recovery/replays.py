@@ -4,7 +4,7 @@ from collections.abc import Set
 
 from relaytree.model.rate_requests import Purpose
 from relaytree.node.forwarding.state import Channel, Downstream, NodeState, OutgoingLink
-from relaytree.node.interface import Buffer, read_origin_time_us
+from relaytree.node.interface import Buffer
 from relaytree.node.links.wire import ReplayLimit, RequestKind
 from relaytree.node.recovery.deferred_frames import Deferral
 from relaytree.node.recovery.expiry_history import decode_history, encode_history
@@ -79,24 +79,27 @@ def collect_resume_starts(downstream: Downstream) -> set[int]:
 
 
 def announce_origin_times(node: NodeState, downstream: Downstream, sequences: Set[int]) -> None:
-    """Send the known origin times of `sequences` ahead of the frames, which may wait for rate until they expire."""
-    buffer = downstream.channel.buffer
-    times_us = {each: time_us for each in sequences if (time_us := buffer.find_origin_time_us(each)) is not None}
+    """Send the known ingest times of `sequences` ahead of the frames, which may wait for rate until they expire."""
+    buffer, read_time_us = downstream.channel.buffer, downstream.channel.clocks.read_ingest_time_us
+    times_us = {sequence: time_us for sequence, time_us in buffer.announced_times_us.items() if sequence in sequences}
+    times_us |= {sequence: read_time_us(buffer[sequence]) for sequence in sequences if sequence in buffer}
     if times_us:
-        node.send_to_child(downstream.link, ReplayLimit(downstream.channel.index, 0, origin_times_us=times_us))
+        node.send_to_child(downstream.link, ReplayLimit(downstream.channel.index, 0, ingest_times_us=times_us))
 
 
 def receive_replay_limit(node: NodeState, channel: Channel, message: ReplayLimit) -> None:
-    if message.origin_times_us is None:
+    if message.ingest_times_us is None:
         channel.buffer.parent_retained_range = message.retained_range
         channel.buffer.parent_expiry_history = decode_history(message.expiry_ages, node.clock())
         channel.buffer.abandon_frames_before(message.first_sequence)
         forward_replay_limit(node, channel)
         node.mark_changed(channel)
         return
-    channel.buffer.announced_times_us |= message.origin_times_us
+    assert channel.active is not None
+    for sequence, time_us in message.ingest_times_us.items():
+        channel.buffer.announced_times_us[sequence] = time_us + 1000 * channel.active.link.clock.offset_ms
     for downstream in channel.get_granted_downstreams():
-        announce_origin_times(node, downstream, collect_resume_starts(downstream) & message.origin_times_us.keys())
+        announce_origin_times(node, downstream, collect_resume_starts(downstream) & message.ingest_times_us.keys())
 
 
 def forward_replay_limit(node: NodeState, channel: Channel) -> None:
@@ -158,7 +161,8 @@ def _check_staleness(downstream: Downstream, frame_range: FrameRange) -> bool:
     if frame_range.purpose is Purpose.LIVE and last_frame is not None:
         if frame_range.first_sequence <= buffer.expired_sequence:
             first_frame = buffer.get(buffer.expired_sequence + 1)
-        if read_origin_time_us(last_frame) - read_origin_time_us(first_frame or last_frame) > RECOVERY_BOUND_S * 1e6:
+        read_time_us = downstream.channel.clocks.read_ingest_time_us
+        if read_time_us(last_frame) - read_time_us(first_frame or last_frame) > RECOVERY_BOUND_S * 1e6:
             # The child repeats the request without the frames that have arrived.
             downstream.stale_deadline_s = frame_range.deadline_s + MIN_RETRY_DELAY_S
     return frame_range.deadline_s <= downstream.stale_deadline_s

@@ -15,6 +15,7 @@ from relaytree.node.timing import (
     CHECK_INTERVAL_S,
     HEARTBEAT_INTERVAL_S,
     KEEPALIVE_INTERVAL_S,
+    LATE_STREAM_TIMEOUT_S,
     MAX_RETRY_DELAY_S,
     PARENT_TIMEOUT_S,
 )
@@ -46,6 +47,14 @@ def get_spare_kbps(node: NodeState, channel: Channel) -> int:
     return 0 if poll is None else poll.spare_kbps
 
 
+def can_drain_backlog(node: NodeState, channel: Channel, size_bytes: int) -> bool:
+    """Return False if the rate that was requested during a stall leaves a path too narrow for `size_bytes`."""
+    poll = node.spare_polls.get(channel)
+    if poll is None or not (poll.is_speculative and poll.requested_kbps):
+        return True
+    return size_bytes * KBIT_PER_BYTE <= poll.min_spare_kbps * LATE_STREAM_TIMEOUT_S
+
+
 def expire_polls(node: NodeState, now_s: float) -> None:
     for channel in [channel for channel, poll in node.spare_polls.items() if poll.end_s <= now_s]:
         del node.spare_polls[channel]
@@ -63,6 +72,7 @@ def answer_polls(node: NodeState, now_s: float) -> None:
         # A child that does not answer in time has failed, and must not delay the viewers of the others.
         unreported_kbps = 0 if now_s < poll.start_s + PARENT_TIMEOUT_S else MAX_RATE_KBPS
         paths_kbps = [MAX_RATE_KBPS] if channel.viewer_count else []
+        poll.min_spare_kbps = MAX_RATE_KBPS
         for downstream in channel.get_granted_downstreams():
             if (link := downstream.link) not in links_kbps:
                 links_kbps[link] = _compute_link_spare_kbps(link, now_s)
@@ -73,8 +83,11 @@ def answer_polls(node: NodeState, now_s: float) -> None:
             if downstream.paced_queue is not None and downstream.paced_queue.get_wait_s(now_s) > CHECK_INTERVAL_S:
                 link_kbps = -abs(link_kbps)
             paths_kbps.append(min(link_kbps, child_kbps))
+            if downstream.spare_kbps is not None:
+                surplus_kbps = max(0, int((link.shaper.rate_kbps - link.load[0]) / max(channel_count, 1)))
+                poll.min_spare_kbps = min(poll.min_spare_kbps, surplus_kbps, downstream.min_spare_kbps)
         poll.spare_kbps = max(paths_kbps, default=MAX_RATE_KBPS)
-        _report_spare_rate(node, channel, poll.spare_kbps)
+        _report_spare_rate(node, channel, (poll.spare_kbps, poll.min_spare_kbps))
 
 
 def _compute_link_spare_kbps(link: OutgoingLink, now_s: float) -> float:
@@ -88,15 +101,15 @@ def _compute_link_spare_kbps(link: OutgoingLink, now_s: float) -> float:
     return _SURPLUS_SHARE * (shaper.rate_kbps - RATE_MARGIN * link.load[0]) + balance_kbit / _BALANCE_DURATION_S
 
 
-def _report_spare_rate(node: NodeState, channel: Channel, spare_kbps: int | None) -> None:
+def _report_spare_rate(node: NodeState, channel: Channel, rates_kbps: tuple[int, int] | None) -> None:
     for upstream in channel.get_upstreams():
-        if upstream.phase is Phase.GRANTED and _has_rate_changed(upstream.spare_kbps, spare_kbps):
-            upstream.spare_kbps = spare_kbps
-            demand = UpdateDemand(channel.index, upstream.has_alternative, upstream.viewer_count, spare_kbps)
-            node.send_to_parent(upstream.link, demand)
+        if upstream.phase is Phase.GRANTED and _has_rate_changed(upstream.spare_rates_kbps, rates_kbps):
+            upstream.spare_rates_kbps = rates_kbps
+            fields = channel.index, upstream.has_alternative, upstream.viewer_count
+            node.send_to_parent(upstream.link, UpdateDemand(*fields, *rates_kbps or (None, 0)))
 
 
-def _has_rate_changed(old_kbps: int | None, new_kbps: int | None) -> bool:
+def _has_rate_changed(old_kbps: tuple[int, int] | None, new_kbps: tuple[int, int] | None) -> bool:
     if old_kbps is None or new_kbps is None:
         return old_kbps != new_kbps
-    return abs(new_kbps - old_kbps) > _REPORT_TOLERANCE * abs(old_kbps)
+    return any(abs(new - old) > _REPORT_TOLERANCE * abs(old) for old, new in zip(old_kbps, new_kbps, strict=True))

@@ -5,7 +5,7 @@ late in any case, so they are withheld, and the children request them.
 """
 
 from relaytree.node.forwarding.state import Channel, IncomingLink, NodeState
-from relaytree.node.interface import Buffer, read_adjusted_time_us
+from relaytree.node.interface import Buffer
 from relaytree.node.timing import MAX_LAG_S, RESPONSE_MARGIN_S, SUSPICION_TIMEOUT_S
 
 # A busy machine causes shorter silences without any fault. Their frames can still be on time, and must not be lost.
@@ -20,7 +20,7 @@ def expect_stale_frames(node: NodeState, link: IncomingLink, silence_s: float) -
         channel = upstream.channel
         frame = channel.buffer.get(channel.buffer.last_sequence)
         if frame is not None and channel.queues and upstream is channel.active and channel.previous is None:
-            first_time_us = read_adjusted_time_us(frame, channel.clock_steps_us)
+            first_time_us = channel.clocks.read_ingest_time_us(frame)
             channel.stale_times_us = range(first_time_us, first_time_us + int((silence_s - MAX_LIVE_LATENESS_S) * 1e6))
             channel.stale_end_s = node.clock() + RESPONSE_MARGIN_S  # Later frames are no burst.
             node.mark_changed(channel)
@@ -28,7 +28,7 @@ def expect_stale_frames(node: NodeState, link: IncomingLink, silence_s: float) -
 
 def check_frame_staleness(node: NodeState, channel: Channel, frame: Buffer) -> bool:
     """Return whether `frame` is stale. After one that is not, no further stale frames are expected."""
-    time_us = read_adjusted_time_us(frame, channel.clock_steps_us)
+    time_us = channel.clocks.read_ingest_time_us(frame)
     if time_us in channel.stale_times_us and node.clock() < channel.stale_end_s:
         return True
     channel.stale_times_us = range(0)

@@ -15,7 +15,8 @@ from relaytree.model.origin_assignment import EPOCH_SHIFT
 from relaytree.model.rate_requests import Purpose
 from relaytree.model.refusal import Refusal
 from relaytree.model.sizing import REPLAY_DURATION_S
-from relaytree.node.interface import DataPlane, read_origin_time_us
+from relaytree.model.topology import Channel
+from relaytree.node.interface import DataPlane
 from relaytree.node.timing import (
     ADMISSION_TIMEOUT_S,
     CHECK_INTERVAL_S,
@@ -24,7 +25,7 @@ from relaytree.node.timing import (
     OVERLAP_DURATION_S,
     REPAIR_DURATION_S,
 )
-from relaytree.node.viewers.liveness import MAX_PATH_DELAY_S, LivenessEstimator
+from relaytree.node.viewers.progress import MAX_PATH_DELAY_S, PathProgress
 from relaytree.node.viewers.viewer import Viewer
 
 # For a pair that the plan refuses. After the loss of an origin all its viewers retry at once, and reach the edge late.
@@ -32,6 +33,7 @@ PLANNED_REFUSAL_TIMEOUT_S = REPAIR_DURATION_S
 # A publisher that connected just before the request is not yet known at the edge.
 NO_PUBLISHER_TIMEOUT_S = 2 * KEEPALIVE_INTERVAL_S
 _TIMEOUTS_S = (NO_PUBLISHER_TIMEOUT_S, PLANNED_REFUSAL_TIMEOUT_S, ADMISSION_TIMEOUT_S)
+_MIN_FAILOVER_DURATION_S = 2 * KEEPALIVE_INTERVAL_S  # From the last frame of one origin to the first of the other.
 _MIN_INTERVAL_COUNT = 3  # The median of fewer frame intervals can be a pause of the publisher.
 
 
@@ -41,27 +43,25 @@ def compute_next_deadline_s(viewer: Viewer, now_s: float) -> float:
     return min((each for each in deadlines_s if each > now_s), default=now_s + MIN_RETRY_DELAY_S)
 
 
-def _count_intervals(old_sequence: int, new_sequence: int) -> int:
-    """The numbers that a failover or a restart of the origin skips are no frames."""
-    return new_sequence - max(old_sequence, (new_sequence >> EPOCH_SHIFT << EPOCH_SHIFT) - 1)
-
-
 class Admission:
     """Decides by what the edge has learned since it began to watch `channel`. The feed sets the public fields."""
 
-    def __init__(self, channel: int, data_plane: DataPlane, liveness: LivenessEstimator) -> None:
-        self._channel, self._data_plane, self._liveness = channel, data_plane, liveness
-        self._definition = data_plane.plan.directory.channels[channel]
+    def __init__(self, channel: int, data_plane: DataPlane, progress: PathProgress) -> None:
+        self._channel, self._data_plane, self._progress = channel, data_plane, progress
         self.last_sequence = -1  # The highest that is known to exist.
         self.ended_sequence = -1  # Frames up to this one belong to a stream that has ended.
         self.has_publisher: bool | None = None  # None until a frame or a keepalive arrives.
         self.upstream_refusal: Refusal | None = None
         self.grant_time_s = math.inf  # Of the first grant since `upstream_refusal`.
-        # The sequence numbers and origin times of the buffered or announced frames, read once in a `select_starts`.
+        # The sequence numbers and ingest times of the buffered or announced frames, read once in a `select_starts`.
         self._frame_times_s: list[tuple[int, float]] | None = None
         self._frame_interval_s = 0.0  # Their median, or 0 if there are too few.
         self._jitter_share = 1.0  # The relative error of that interval.
         self._starved_sequence = -1  # The newest frame that a refused replay has waited for.
+
+    @property
+    def _definition(self) -> Channel:
+        return self._data_plane.plan.directory.channels[self._channel]
 
     def select_starts(
         self, viewers: Iterable[Viewer], now_s: float, live_sequence: int | None
@@ -79,7 +79,7 @@ class Admission:
         is_live, starts = self._is_live(now_s) and (is_idle or not self._is_newest_frame_demoted()), []
         if live_sequence is None:  # A stream would begin late, and the next data shows whether the path still works.
             max_age_s = max(self._definition.delay_bound_ms / 1000, MAX_PATH_DELAY_S)
-            is_live &= now_s <= self._liveness.live_time_s + max_age_s
+            is_live &= now_s <= self._progress.live_time_s + max_age_s
         for viewer in viewers:
             if not viewer.accepts_gap and viewer.after_sequence is not None:
                 is_incomplete = viewer.after_sequence + 1 < contiguous_sequence
@@ -109,13 +109,13 @@ class Admission:
     def find_refusal(self, viewer: Viewer, now_s: float) -> Refusal | None:
         """Return the answer for a viewer that could not start, or None if it waits on."""
         request_time_s = viewer.request_time_s
-        if self.has_publisher is False and self._liveness.is_fresh(now_s):
+        if self.has_publisher is False and self._progress.is_fresh(now_s):
             is_due = now_s >= request_time_s + NO_PUBLISHER_TIMEOUT_S
             return Refusal("no_publisher", f"{self._definition.name} has no publisher") if is_due else None
         if viewer.was_expired_at_request is False:
             return self._describe_missing_start(viewer, round(now_s - request_time_s, 2))
         if now_s < request_time_s + ADMISSION_TIMEOUT_S:
-            is_due = now_s >= request_time_s + PLANNED_REFUSAL_TIMEOUT_S and not self._liveness.is_fresh(now_s)
+            is_due = now_s >= request_time_s + PLANNED_REFUSAL_TIMEOUT_S and not self._progress.is_fresh(now_s)
             return self._data_plane.plan.refusals.get(self._channel) if is_due else None
         if (overload := self._data_plane.get_overload(self._channel)) is not None:
             return overload
@@ -135,9 +135,20 @@ class Admission:
             self.upstream_refusal = None
         plan, name = self._data_plane.plan, self._definition.name
         message = f"{plan.name} has received no live data of {name} from its origin for {timeout_s:g} s"
-        delay_refusal = self._data_plane.check_measured_delay(self._channel) if self._liveness.is_late else None
+        delay_refusal = self.describe_lateness("delay", self._progress.delay_s) if self._is_path_late(now_s) else None
         refusal = plan.refusals.get(self._channel) or self.upstream_refusal or delay_refusal
         return refusal or Refusal("unreachable", message)
+
+    def _is_path_late(self, now_s: float) -> bool:
+        progress = self._progress
+        is_arriving = now_s < progress.arrival_time_s + 2 * KEEPALIVE_INTERVAL_S
+        return is_arriving and 1000 * progress.delay_s > self._definition.delay_bound_ms
+
+    def describe_lateness(self, reason: str, age_s: float) -> Refusal:
+        definition, edge_name = self._definition, self._data_plane.plan.name
+        cause = "a backlog before a full link" if reason == "capacity" else "the path"
+        message = f"{cause} to {edge_name} delays {definition.name} by {1000 * age_s:.0f} ms"
+        return Refusal(reason, f"{message}; delay_bound_ms is {definition.delay_bound_ms:g}")
 
     def describe_stall(self, timeout_s: float, now_s: float) -> Refusal:
         """Explain the end of a stream. A full backup link is only a consequence of the lost path."""
@@ -150,7 +161,7 @@ class Admission:
         return refusal
 
     def _is_live(self, now_s: float) -> bool:
-        is_timely = self._liveness.is_fresh(now_s) and not self._liveness.is_late
+        is_timely = self._progress.is_fresh(now_s) and 1000 * self._progress.delay_s <= self._definition.delay_bound_ms
         return (
             bool(self.has_publisher)
             and is_timely
@@ -188,7 +199,9 @@ class Admission:
         retained = self._data_plane.find_retained_sequences(self._channel)
         requested_sequences = viewer.retained_replay_sequences
         if not retained or sequence < retained.start:
-            if sequence in requested_sequences and sequence in self._data_plane.get_announced_times_us(self._channel):
+            announced_times_us = self._data_plane.get_announced_times_us(self._channel)
+            was_retained = sequence in requested_sequences and sequence in announced_times_us
+            if was_retained or (not retained and self._is_failover_recent(sequence, now_s - viewer.request_time_s)):
                 viewer.was_expired_at_request = False
             return False
         first_sequences = {replay_limit} if contiguous_sequence > replay_limit else set()
@@ -198,6 +211,14 @@ class Admission:
             self._data_plane.request_replay(self._channel, first_sequence, Purpose.RESUME)
         requested_sequences |= first_sequences
         return bool(first_sequences)
+
+    def _is_failover_recent(self, sequence: int, request_age_s: float) -> bool:
+        """Return whether edges on other paths may have had the former origin's frame `sequence` at the request."""
+        first_sequence = self._data_plane.plan.get_assignment(self._channel).epoch << EPOCH_SHIFT
+        failover_age_s = (self.last_sequence - first_sequence) / self._definition.fps - request_age_s
+        is_former = sequence < first_sequence == self._data_plane.get_replay_limit(self._channel)
+        is_expired = self._data_plane.find_expiry_time_s(self._channel, sequence) is not None
+        return is_former and not is_expired and failover_age_s < REPLAY_DURATION_S - _MIN_FAILOVER_DURATION_S
 
     def _is_resumption_expired(self, viewer: Viewer, now_s: float) -> bool:
         """Return whether the viewer's `after` was older than the replay buffers at its request, which permits a gap."""
@@ -235,13 +256,16 @@ class Admission:
     def _is_replay_starved(self, viewer: Viewer, now_s: float) -> bool:
         """The first replayed frame can take a round trip to the origin, but the answer is due at its timeout."""
         min_time_s = viewer.replay_time_s + OVERLAP_DURATION_S
-        deadline_s = min(min_time_s + self._liveness.get_round_trip_s(), viewer.request_time_s + ADMISSION_TIMEOUT_S)
+        deadline_s = min(
+            min_time_s + 2 * min(self._progress.delay_s, MAX_PATH_DELAY_S), viewer.request_time_s + ADMISSION_TIMEOUT_S
+        )
         return now_s >= max(min_time_s, deadline_s)
 
     def _read_frame_times(self) -> list[tuple[int, float]]:
         if self._frame_times_s is None:
             frames = self._data_plane.get_buffered_frames(self._channel)
-            times_us = {key: read_origin_time_us(frame) for key, frame in frames.items()}
+            clocks = self._data_plane.get_origin_clocks(self._channel)
+            times_us = {key: clocks.read_ingest_time_us(frame) for key, frame in frames.items()}
             times_us |= self._data_plane.get_announced_times_us(self._channel)
             self._frame_times_s = sorted((key, time_us / 1e6) for key, time_us in times_us.items())
             intervals_s = [new[1] - old[1] for old, new in pairwise(self._frame_times_s) if new[0] == old[0] + 1]
@@ -259,13 +283,7 @@ class Admission:
         if (index := bisect_left(times_s, (sequence, -math.inf))) == len(times_s):
             return 0.0
         buffered_sequence, time_s = times_s[index]
-        interval_s = self._frame_interval_s
-        pauses_s = (
-            new[1] - old[1] - _count_intervals(old[0], new[0]) * interval_s for old, new in pairwise(times_s[index:])
-        )
-        # The longest pause is omitted, because it may be a step of the origin's wall clock.
-        age_s = times_s[-1][1] - time_s - max((0.0, *pauses_s))
-        return age_s + is_extrapolated * (buffered_sequence - sequence) * interval_s
+        return times_s[-1][1] - time_s + is_extrapolated * (buffered_sequence - sequence) * self._frame_interval_s
 
     def _describe_missing_start(self, viewer: Viewer, timeout_s: float) -> Refusal:
         name, sequence = self._definition.name, self._get_first_sequence(viewer, None)
@@ -274,6 +292,9 @@ class Admission:
         if sequence > self.last_sequence:
             message = f"after={viewer.after_sequence} is ahead of {name}, which is at {self.last_sequence}"
             return Refusal("sequence_ahead", message)
+        if self._is_failover_recent(sequence, timeout_s) and not viewer.retained_replay_sequences:
+            message = f"no node on the path to {self._data_plane.plan.name} has frame {sequence} of {name}"
+            return Refusal("capacity", f"{message}, from before its failover; another edge may have it")
         received_count = sum(each >= sequence for each in self._data_plane.get_buffered_frames(self._channel))
         required_count = self.last_sequence - sequence + 1
         if viewer.retained_replay_sequences:  # It would get a gap from the retained frames to the replay limit.

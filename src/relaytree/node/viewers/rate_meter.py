@@ -18,7 +18,7 @@ class RateMeter:
     def record_frame(self, frame: Buffer, origin_time_us: int) -> None:
         duration_us = origin_time_us - self._start_time_us
         if not 0 <= duration_us < _MIN_WINDOW_US:
-            if not 0 <= duration_us < 2 * _MAX_WINDOW_US:  # The first frame, a pause or a step of the origin's clock.
+            if not 0 <= duration_us < 2 * _MAX_WINDOW_US:  # The first frame, or a pause.
                 self._start_time_us, self._size_bytes = origin_time_us, 0
             elif frame[RECORD_OFFSET + 1] & KEYFRAME_FLAG or duration_us > _MAX_WINDOW_US:
                 self.rate_mbps = 8 * self._size_bytes / duration_us

@@ -7,7 +7,7 @@ from dataclasses import dataclass, field
 
 import msgspec
 
-from relaytree.model.records import KEYFRAME_FLAG, RECORD_HEADER, GapPayload, RecordKind, encode_record
+from relaytree.model.records import KEYFRAME_FLAG, RECORD_HEADER, GapPayload, LatePayload, RecordKind, encode_record
 from relaytree.model.refusal import Refusal
 from relaytree.node.ingest.mpegts import NULL_PACKET
 from relaytree.node.interface import RECORD_OFFSET, Buffer
@@ -77,6 +77,9 @@ class RecordResponse:
     def write_keepalive(self) -> None:
         self.write_data(_KEEPALIVE_RECORD)
 
+    def write_lateness(self, lateness: LatePayload) -> None:
+        self.write_data(encode_record(RecordKind.LATE, msgspec.json.encode(lateness)))
+
     def close(self, refusal: Refusal) -> None:
         if self.is_closed:
             return
@@ -129,6 +132,9 @@ class TransportStreamResponse(RecordResponse):
 
     def write_keepalive(self) -> None:
         self.write_data(NULL_PACKET)
+
+    def write_lateness(self, lateness: LatePayload) -> None:
+        """MPEG-TS has no late record."""
 
     def _encode_end(self, refusal: Refusal) -> bytes:
         """MPEG-TS has no end record; the response just ends."""

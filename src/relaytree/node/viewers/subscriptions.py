@@ -44,7 +44,6 @@ class _SubscriptionChange(msgspec.Struct):
 
 class _LoopClock:
     get_time_s = staticmethod(time.monotonic)
-    get_wall_time_s = staticmethod(time.time)
 
     def set_timer(self, deadline_s: float, callback: Callable[[], None]) -> Callable[[], None]:
         # uvloop rounds the delay and floors its start to milliseconds, and would otherwise fire before the deadline.
@@ -157,6 +156,11 @@ class SubscriptionService:
 
     def reserve_capacity(self, channel: int) -> bool:
         return self.get_free_share() > 0 and self.capacity.add_reservation(channel)
+
+    def collect_late_delays_ms(self) -> dict[int, int]:
+        """Return `NodeReport.late_delays_ms`."""
+        now_s = time.monotonic()
+        return {channel: feed.late_delay_ms for channel, feed in self._feeds.items() if now_s < feed.late_report_end_s}
 
     def get_steered_share(self) -> float:
         return self._steered_count / max(len(self.subscriptions), 1)

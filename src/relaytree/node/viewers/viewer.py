@@ -5,16 +5,16 @@ from collections.abc import Callable, Mapping
 from dataclasses import dataclass, field
 from typing import Protocol
 
+from relaytree.model.records import LatePayload
 from relaytree.model.refusal import Refusal
 from relaytree.node.interface import Buffer
+from relaytree.node.viewers.delivery import Delivery
 from relaytree.node.viewers.ordering import Gap, ReorderBuffer
 
 
 class Clock(Protocol):
     def get_time_s(self) -> float:
         """Return the monotonic time."""
-
-    def get_wall_time_s(self) -> float: ...
 
     def set_timer(self, deadline_s: float, callback: Callable[[], None]) -> Callable[[], None]:
         """Call `callback` at `deadline_s`; return a function that cancels the call."""
@@ -28,6 +28,8 @@ class Sink(Protocol):
     def write_gap(self, gap: Gap, reason: str) -> None: ...
 
     def write_keepalive(self) -> None: ...
+
+    def write_lateness(self, lateness: LatePayload) -> None: ...
 
     def close(self, refusal: Refusal) -> None:
         """Refuse the request if nothing was written, and otherwise end the stream."""
@@ -62,6 +64,10 @@ class SinkGroup:
         for sink in self.sinks:
             sink.write_keepalive()
 
+    def write_lateness(self, lateness: LatePayload) -> None:
+        for sink in self.sinks:
+            sink.write_lateness(lateness)
+
 
 @dataclass(eq=False, slots=True)
 class Cohort:
@@ -69,6 +75,7 @@ class Cohort:
 
     buffer: ReorderBuffer
     group: SinkGroup
+    delivery: Delivery = field(default_factory=Delivery)
     # Both are finite from the time at which the cohort is behind until it has live data in order again.
     gap_deadline_s: float = math.inf
     stall_deadline_s: float = math.inf

@@ -11,6 +11,7 @@ from relaytree.testbed.checker.promises import (
     epochs,
     evidence,
     gaps,
+    lateness,
     loops,
     order,
     overload,
@@ -29,6 +30,8 @@ _STREAM_CHECKS = (
     stalls.check_stalls,
     stalls.check_interruption,
     stalls.check_resumption,
+    lateness.check_announcement,
+    lateness.check_duration,
     answers.check_answer_time,
     answers.check_answer_content,
     answers.check_heal,
@@ -67,6 +70,7 @@ def check_run(
                 yield from stream_check(stream)
         samples = delay.select_delay_samples(pair)
         yield from delay.check_delay(pair, samples)
+        yield from lateness.check_admissions(pair)
         yield from refusals.check_refusals(pair)
         yield from delivery.check_pair(pair)
         measure_pair(pair, samples)

@@ -20,6 +20,9 @@ class Kind(StrEnum):
     # Promise 2
     DELAY = "delay"
     KEYFRAME_DELAY = "keyframe_delay"
+    SILENT_LATENESS = "silent_lateness"
+    LATE_ADMISSION = "late_admission"
+    LASTING_LATENESS = "lasting_lateness"
     SLOW_ANSWER = "slow_answer"
     FEASIBLE_REFUSAL = "feasible_refusal"
     # Promise 3

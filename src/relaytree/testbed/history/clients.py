@@ -18,6 +18,13 @@ class GapRecord(msgspec.Struct, frozen=True, gc=False):
     reason: str
 
 
+class LateRecord(msgspec.Struct, frozen=True, gc=False):
+    time_s: float
+    frame_count: int  # The frames that the request had received before this record.
+    is_late: bool
+    delay_ms: int
+
+
 class ViewerRequest(msgspec.Struct, omit_defaults=True, gc=False):
     """One GET of a channel's frames."""
 
@@ -33,6 +40,7 @@ class ViewerRequest(msgspec.Struct, omit_defaults=True, gc=False):
     reason: str = ""
     message: str = ""
     gaps: list[GapRecord] = []
+    late_records: list[LateRecord] = []
     keepalive_times_s: list[float] = []
     failed_patch_times_s: list[float] = []
     demand_edge: int | None = None  # The edge of the viewer's rows in demand.csv, if it differs from `edge`.
@@ -58,6 +66,7 @@ class WorkerHistory(msgspec.Struct):
 
     requests: list[ViewerRequest] = []  # Indexed by `number`.
     publisher_connections: list[PublisherConnection] = []
+    has_late_records: bool = False  # False in the histories of the releases that had no such record.
 
 
 def get_worker_history_path(directory: Path, worker_name: str) -> Path:

@@ -9,9 +9,9 @@ from typing import BinaryIO
 import aiohttp
 import msgspec
 
-from relaytree.client import Client, RequestError, Subscription, decode_end, decode_gap
+from relaytree.client import Client, RequestError, Subscription, decode_end, decode_gap, decode_late
 from relaytree.model.records import RecordKind, RecordSizeError
-from relaytree.testbed.history.clients import GapRecord, ViewerRequest, WorkerHistory
+from relaytree.testbed.history.clients import GapRecord, LateRecord, ViewerRequest, WorkerHistory
 from relaytree.testbed.history.tables import RECEIVED_FRAMES
 from relaytree.testbed.load.jobs import DemandChange, WorkerJob
 from relaytree.testbed.load.payloads import get_frame_number
@@ -116,6 +116,9 @@ class Viewer:
                     request.gaps.append(GapRecord(now_s, frame_count, record.sequence, gap.last_sequence, gap.reason))
                 elif record.kind == RecordKind.KEEPALIVE:
                     request.keepalive_times_s.append(now_s)
+                elif record.kind == RecordKind.LATE:
+                    lateness = decode_late(record)
+                    request.late_records.append(LateRecord(now_s, frame_count, lateness.is_late, lateness.delay_ms))
                 elif record.kind == RecordKind.END:
                     refusal = decode_end(record)
                     request.outcome, request.reason, request.message = "ended", refusal.reason, refusal.message
@@ -128,6 +131,7 @@ async def follow_demand(
 ) -> None:
     """Start, resize and stop viewers at the times of `job.demand`, until cancelled."""
     viewers: dict[tuple[int, int], tuple[Viewer, asyncio.Task[None]]] = {}
+    history.has_late_records = True
     async with asyncio.TaskGroup() as task_group:
         for change in job.demand:
             # Yielding for a change that is due would limit a busy worker to one change per loop iteration.
