@@ -151,7 +151,8 @@ def test_drain_is_unsafe_until_the_receivers_have_confirmed_and_moved():
 
 async def record_log(payloads: list[bytes], wall_times_s: list[float]) -> Log:
     """Return what a leader saves if it proposes an epoch every 10 s, and its wall clock shows `wall_times_s`."""
-    log, billed_log = Log(create_initial_snapshot("cluster"), []), BilledLog(SimpleNamespace(epoch_loss=None))
+    replica = SimpleNamespace(epoch_loss=None, receipts={}, has_nodes_with_lost_epoch=bool)
+    log, billed_log = Log(create_initial_snapshot("cluster"), []), BilledLog(replica, 1)
 
     async def propose(epoch: int, payload: bytes) -> object:
         log.entries.append(log.create_entry(epoch, wall_times_s[epoch - 1], payload))

@@ -1,13 +1,16 @@
-"""The bill for a planner outage in whose first second the leader has proposed an epoch (DC1)."""
+"""The bill for a planner outage in whose first second the leader has proposed an epoch."""
 
 import asyncio
 import contextlib
+import json
 import os
 import signal
+import time
 
 import pytest
 
 from relaytree.client import Client, RequestError
+from relaytree.consensus.arrival_time import ARRIVAL_FILE
 from tests.support.operator import Deployment
 from tests.support.small_network import SmallNetwork
 
@@ -18,7 +21,7 @@ deployment = NETWORK.create_fixture()
 
 @pytest.mark.parametrize(
     ("is_leader_killed", "is_resume_simultaneous"),
-    [(False, False), *(pytest.param(each, True, marks=pytest.mark.xfail(reason="DC1")) for each in (False, True))],
+    [(False, False), (False, True), (True, True)],
 )
 async def test_outage_is_billed_at_the_rate_of_the_epoch_in_force(
     deployment: Deployment, is_leader_killed, is_resume_simultaneous
@@ -58,3 +61,22 @@ async def test_outage_is_billed_at_the_rate_of_the_epoch_in_force(
         bill = await fetch_bill()
     cost_s = bill["total"] * bill["duration_s"] - first_bill["total"] * first_bill["duration_s"]
     assert cost_s / (bill["duration_s"] - first_bill["duration_s"]) < 2 * status["bill"]["total"]
+    assert bill["estimated_duration_s"] == first_bill["estimated_duration_s"]
+
+
+async def test_time_across_a_reboot_of_all_planners_is_marked_as_estimated(deployment: Deployment) -> None:
+    assert (await deployment.operator.fetch_json("bill"))["estimated_duration_s"] == 0
+    for name in deployment.planners:
+        deployment.kill_process(name)
+        path = deployment.get_data_directory(name) / ARRIVAL_FILE
+        path.write_text(
+            json.dumps(json.loads(path.read_text()) | {"boot_id": "earlier", "unix_time_s": time.time() - 500})
+        )
+    for name in deployment.planners:
+        deployment.start_process(name)
+    await deployment.wait_until_ready(*deployment.planners)
+    await deployment.operator.run_command("undrain", "node:far-1")
+    bill = await deployment.operator.fetch_json("bill", "--by", "interval", "--interval-s", 60)
+    assert sum(row["estimated_duration_s"] for row in bill["rows"]) == pytest.approx(bill["estimated_duration_s"])
+    assert 500 < bill["estimated_duration_s"] < bill["duration_s"]
+    assert "of that time are estimated" in await deployment.operator.run_command("bill")

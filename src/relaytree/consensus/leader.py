@@ -32,7 +32,6 @@ class Progress:
 class Leader:
     def __init__(self, term: Term, replica_count: int, now_s: float) -> None:
         self.term = term
-        self.first_new_epoch = term.start_epoch + 1  # No earlier term has reported this or a later epoch as saved.
         self.progress = [Progress(term.start_epoch, now_s) for _ in range(replica_count)]
         self.heartbeat_number = 0
         self.isolation_start_time_s = math.inf  # Since then a successor has frontend contact, and the leader has none.

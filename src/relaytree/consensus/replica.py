@@ -99,7 +99,6 @@ class Replica:
         # Meanwhile a leader can find this replica, and the witnesses can reconnect.
         self._election_time_s = now_s + ELECTION_TIMEOUT_S
         self._witnessed_epoch = 0
-        self._proposal_position: LogPosition | None = None  # After the latest `propose_entry`.
         self._is_skip_required = False
         self._prepare_timeout_s = FIRST_PREPARE_TIMEOUT_S
         self._has_yielded = False
@@ -117,7 +116,6 @@ class Replica:
         self._now_s = now_s
         entry = self.state.log.create_entry(self.state.log.last.epoch + 1, self._get_unix_time_s(), payload)
         self._store_own_entries(self.leader.term, [entry])
-        self._proposal_position = self.state.position
         self._send_transfers()
         return entry
 
@@ -372,8 +370,6 @@ class Replica:
         start_epoch = skip_entries[0].epoch if skip_entries else log.last.epoch
         term = Term(preparing.ballot, start_epoch, preparing.admitted_incarnations)
         self.leader, self.leader_index = Leader(term, self.replica_count, self._now_s), self.index
-        if any(vote.has_unsaved_proposal and vote.position == self.state.position for vote in votes):
-            self.leader.first_new_epoch = log.last.epoch
         self._election, self._has_yielded, self._prepare_timeout_s = None, False, FIRST_PREPARE_TIMEOUT_S
         self._store_own_entries(term, skip_entries)
         self._send_heartbeats(self.leader)
@@ -394,10 +390,7 @@ class Replica:
     def _create_vote(self) -> Vote:
         has_lost_disk = self.state.accepted_ballot == EMPTY_BALLOT and not self._is_first_start
         ballot, position = self.state.promised_ballot, self.state.position
-        is_unsaved = position == self._proposal_position and position.last_epoch > self.saved_epoch
-        return Vote(
-            self.incarnation, ballot, position, self.is_recovering, has_lost_disk, self._witnessed_epoch, is_unsaved
-        )
+        return Vote(self.incarnation, ballot, position, self.is_recovering, has_lost_disk, self._witnessed_epoch)
 
     # Follower.
 

@@ -174,11 +174,6 @@ class ReplicaService:
         leader = None if self._replica is None else self._replica.leader
         return 0.0 if leader is None else time.monotonic() - leader.get_majority_contact_time_s()
 
-    def is_first_saved_in_term(self, epoch: int) -> bool:
-        """Return whether this replica leads, and no earlier leader has reported `epoch` as saved."""
-        leader = None if self._replica is None else self._replica.leader
-        return leader is not None and epoch >= leader.first_new_epoch
-
     def get_last_entry_age_s(self) -> float | None:
         """Return the monotonic time since the log's last entry arrived, or None if that is unknown."""
         return None if self._last_entry_time_s is None else time.monotonic() - self._last_entry_time_s

@@ -5,7 +5,7 @@ such stream begins with a snapshot and omits nothing, so a replica takes each re
 """
 
 from enum import IntEnum
-from typing import Annotated
+from typing import Annotated, NamedTuple
 
 import msgspec
 
@@ -28,6 +28,7 @@ REPORT_INTERVAL_S = 1.0
 NODE_SILENCE_TIMEOUT_S = 5 * REPORT_INTERVAL_S
 # A frontend and a planner send each other a message at least at this interval.
 PLANNER_HEARTBEAT_INTERVAL_S = 0.1
+MAX_RECEIPT_COUNT = 256
 MAX_PROBE_TIMEOUT_S = 60 * REPORT_INTERVAL_S
 
 
@@ -113,6 +114,14 @@ class ConfirmationBatch(_Message):
     epoch: Counter
 
 
+class EpochReceipt(NamedTuple):
+    """A frontend replaced `previous_epoch` with `epoch` at `time_s` of its monotonic clock."""
+
+    previous_epoch: Counter
+    epoch: Counter
+    time_s: float
+
+
 class FrontendState(_Message):
     """A frontend's changes since its previous message to a planner, and its heartbeat."""
 
@@ -124,6 +133,7 @@ class FrontendState(_Message):
     delay_frame_counts: list[Counter] = []  # The sum of the nodes' delay reports.
     credentials: tuple[Credential, ...] = ()  # In a connection's first message: the latest that were saved.
     held_epochs: list[tuple[Counter, str]] = []  # The epoch and hash of the frontend, or a node, when it connected.
+    receipts: list[EpochReceipt] = []  # In a connection's first message: the latest `MAX_RECEIPT_COUNT`.
     requires_epochs: bool = False  # The leader is silent, so this planner sends saved epochs even as a follower.
     has_node_contact: bool = True  # A node has just sent a message. Without an epoch, `connections` omits that node.
 

@@ -40,6 +40,7 @@ class BillReport(msgspec.Struct, frozen=True):
     total: float
     columns: tuple[str, ...]
     rows: list[dict[str, Any]]
+    estimated_duration_s: float  # The part of `duration_s` whose length or reservations are uncertain.
 
 
 def parse_bill_query(parameters: dict[str, Any]) -> BillQuery:
@@ -64,10 +65,12 @@ def create_bill_report(ledger: Ledger, plan: Plan, query: BillQuery) -> BillRepo
         columns, rows = ("channel", "cost"), _list_channels(plan.topology, month)
     else:
         columns = ("start_time", "duration_s", "first_epoch", "last_epoch", "origin", "trunk", "local", "cost")
+        columns += ("estimated_duration_s",)
         rows = _list_intervals(ledger, month_name, query.interval_s)
     total = float(month.links["cost_s"].sum()) / (month.duration_s or 1)
     records = [dict(zip(columns, map(_round_number, row), strict=True)) for row in rows]
-    return BillReport(plan.epoch, month_name, _round_number(month.duration_s), _round_number(total), columns, records)
+    duration_s, estimated_duration_s = _round_number(month.duration_s), _round_number(month.estimated_duration_s)
+    return BillReport(plan.epoch, month_name, duration_s, _round_number(total), columns, records, estimated_duration_s)
 
 
 def encode_bill_report(report: BillReport, query: BillQuery) -> bytes:
@@ -125,9 +128,8 @@ def _list_intervals(ledger: Ledger, month_name: str, interval_s: int) -> Rows:
         duration_s = float(group["duration_s"].sum())
         costs = (group["costs_s"].sum(axis=0) / duration_s).tolist()
         start_time = datetime.fromtimestamp(max(number * interval_s, month_start_s), UTC).isoformat()
-        rows.append(
-            (start_time, duration_s, int(group["first_epoch"][0]), int(group["last_epoch"][-1]), *costs, sum(costs))
-        )
+        epochs = int(group["first_epoch"][0]), int(group["last_epoch"][-1])
+        rows.append((start_time, duration_s, *epochs, *costs, sum(costs), float(group["estimated_duration_s"].sum())))
     return rows
 
 

@@ -6,6 +6,7 @@ import math
 import time
 from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
+from functools import partial
 from typing import TypeVar
 
 import msgspec
@@ -15,7 +16,8 @@ from numpy.typing import NDArray
 from relaytree.consensus.log import Entry, Log
 from relaytree.consensus.service import ReplicaService
 from relaytree.controller.admin.estimates import create_first_viewers
-from relaytree.controller.admin.ledger import Ledger
+from relaytree.controller.admin.late_epochs import LateEpochs
+from relaytree.controller.admin.ledger import Charge, Correction, Ledger
 from relaytree.controller.admin.live_demand import get_live_demand
 from relaytree.controller.admin.problems import ProblemTable
 from relaytree.controller.planner.replica import PlannerReplica
@@ -39,17 +41,16 @@ from relaytree.planning.bill import LinkPricing
 
 MIN_SHARE_INTERVAL_S = 2.0
 MAX_SHARE_CPU_FRACTION = 0.02
-_MIN_LATE_SAVE_DELAY_S = 2.0  # A `_LateSave` enlarges the next entry, so a merely slow disk must not cause one.
 
 Result = TypeVar("Result")
 
 
 class _LateSave(msgspec.Struct, frozen=True, array_like=True):
-    """`epoch` was saved `delay_s` after its proposal, and the epoch before it stayed in force meanwhile."""
+    """Only in logs of version 0.1.0: the epoch before `epoch` stayed in force for `delay_s` after that proposal."""
 
     epoch: int
     delay_s: float
-    previous_links: bytes  # `Plan.links`. A replica that starts from a snapshot of `epoch` lacks them.
+    previous_links: bytes  # `Plan.links`.
 
 
 class _Payload(msgspec.Struct, frozen=True, array_like=True):
@@ -59,6 +60,8 @@ class _Payload(msgspec.Struct, frozen=True, array_like=True):
     epoch_loss: EpochLoss | None = None  # The latest that the leader knows.
     late_save: _LateSave | None = None  # Of the previous epoch.
     problems: bytes | None = None  # From `ProblemTable.encode_rows`; None: unchanged.
+    correction: Correction | None = None
+    is_estimated: bool = False  # Of the charge since the previous epoch.
 
 
 class _SnapshotData(msgspec.Struct, frozen=True, array_like=True):
@@ -74,15 +77,15 @@ class BilledLog:
     An epoch holds no demand, so the leader adds each channel's share of the bill to a proposal from time to time.
     """
 
-    def __init__(self, replica: PlannerReplica) -> None:
+    def __init__(self, replica: PlannerReplica, frontend_count: int) -> None:
         self.problems = ProblemTable()
         self._replica = replica
         self._ledger, self._ledger_lock = Ledger(), asyncio.Lock()
         # This thread does all work on the ledger, in order, so that the next epoch is planned during a charge.
         self._ledger_thread = ThreadPoolExecutor(1, "ledger")
-        self._charge: asyncio.Future[None] | None = None
+        self._charge: asyncio.Future[Charge | None] | None = None
         self._unsaved_shares: bytes | None = None
-        self._late_save: _LateSave | None = None  # Of the last applied entry.
+        self._late_epochs, self._is_charge_estimated = LateEpochs(frontend_count), False
         # The monotonic time at which the last entry was proposed. It arrives much later at a paused or cut-off replica.
         self._proposal_time_s = math.inf
 
@@ -97,7 +100,10 @@ class BilledLog:
         if (elapsed_s := self._log.get_last_entry_age_s()) is not None:
             elapsed_s = max(elapsed_s, time.monotonic() - self._proposal_time_s)
         problems = self.problems.encode_rows() if self.problems.has_unsaved_changes() else None
-        entry = _Payload(payload, shares, elapsed_s, self._replica.epoch_loss, self._late_save, problems)
+        replica = self._replica
+        correction = self._late_epochs.find_correction(replica.receipts, self._ledger.corrected_epoch, time.monotonic())
+        is_estimated = self._is_charge_estimated or replica.has_nodes_with_lost_epoch()
+        entry = _Payload(payload, shares, elapsed_s, replica.epoch_loss, None, problems, correction, is_estimated)
         return await self._log.propose(epoch, msgspec.msgpack.encode(entry))
 
     async def read_ledger(self, function: Callable[[Ledger, Plan], Result]) -> Result:
@@ -117,10 +123,11 @@ class BilledLog:
         self._proposal_time_s = min(self._proposal_time_s + elapsed_s, time.monotonic())
         async with self._ledger_lock:
             await self._replica.apply_entry(msgspec.structs.replace(entry, payload=payload.delta))
-            self._late_save = self._find_late_save(previous_plan)
+            self._is_charge_estimated = False
             await self._finish_charge()
             arguments = self._ledger, entry.time_s, payload, previous_plan
             self._charge = asyncio.get_running_loop().run_in_executor(self._ledger_thread, _record_entry, *arguments)
+            self._charge.add_done_callback(partial(self._record_charge, entry.epoch))
 
     async def load_snapshot(self, epoch: int, epoch_hash: str, data: bytes) -> None:
         snapshot = msgspec.msgpack.decode(data, type=_SnapshotData)
@@ -131,8 +138,12 @@ class BilledLog:
         async with self._ledger_lock:
             await self._replica.load_snapshot(epoch, epoch_hash, snapshot.plan)
             self._ledger = Ledger.decode(snapshot.ledger)
-            if self._replica.saved.skip != EpochSkip(previous_epoch, epoch):
+            # Across a skip, epochs may be lost, and the duration rests on wall clocks if the machines have rebooted.
+            self._is_charge_estimated = (skip := self._replica.saved.skip) is not None and skip.epoch == epoch
+            if skip != EpochSkip(previous_epoch, epoch):
                 self._proposal_time_s = math.inf
+                await self._finish_charge()
+                self._late_epochs.discard_charges()
 
     async def create_snapshot(self) -> bytes:
         encoded_ledger, problems = self._encode_ledger(), self.problems.saved_data
@@ -154,13 +165,9 @@ class BilledLog:
         self._unsaved_shares = None
         await self._replica.handle_leadership(is_leader)
 
-    def _find_late_save(self, previous_plan: Plan | None) -> _LateSave | None:
-        plan, delay_s = self._replica.saved.plan, time.monotonic() - self._proposal_time_s
-        if plan is None or previous_plan is None or plan.topology is not previous_plan.topology:
-            return None  # The prices of `previous_plan` may differ.
-        if delay_s < _MIN_LATE_SAVE_DELAY_S or not self._log.is_first_saved_in_term(plan.epoch):
-            return None
-        return _LateSave(plan.epoch, delay_s, previous_plan.links.tobytes())
+    def _record_charge(self, next_epoch: int, future: asyncio.Future[Charge | None]) -> None:
+        if not future.cancelled() and (charge := future.result()) is not None:
+            self._late_epochs.record_charge(charge, next_epoch, time.monotonic())
 
     def _encode_ledger(self) -> asyncio.Future[bytes]:
         return asyncio.get_running_loop().run_in_executor(self._ledger_thread, self._ledger.encode)
@@ -231,13 +238,16 @@ def _check_entry_version(entry: bytes) -> None:
         raise InputError(f"the log has a plan entry of version {entry[0]}; this release reads version {ENTRY_VERSION}")
 
 
-def _record_entry(ledger: Ledger, time_s: float, payload: _Payload, previous_plan: Plan | None) -> None:
+def _record_entry(ledger: Ledger, time_s: float, payload: _Payload, previous_plan: Plan | None) -> Charge | None:
     elapsed_s, late_save = payload.elapsed_s, payload.late_save
     if late_save is not None and previous_plan is not None and late_save.epoch == previous_plan.epoch and elapsed_s:
         links, delay_s = np.frombuffer(late_save.previous_links, LINK_DTYPE), min(late_save.delay_s, elapsed_s)
         elapsed_s -= delay_s
         plan_in_force = dataclasses.replace(previous_plan, epoch=late_save.epoch - 1, links=links)
         ledger.charge_until(time_s - elapsed_s, plan_in_force, delay_s)
-    ledger.charge_until(time_s, previous_plan, elapsed_s)
+    charge = ledger.charge_until(time_s, previous_plan, elapsed_s, payload.is_estimated)
+    if payload.correction is not None:
+        ledger.apply_correction(payload.correction)
     if payload.channel_shares is not None:
         ledger.channel_shares = np.frombuffer(payload.channel_shares, np.float32)
+    return charge

@@ -2,6 +2,8 @@
 
 import asyncio
 import itertools
+import time
+from collections import deque
 from collections.abc import Awaitable, Callable
 from dataclasses import dataclass
 from functools import partial
@@ -68,6 +70,7 @@ class Frontend:
             PlannerLink(planner.name, partial(connect_planner, planner), self, self._clock) for planner in planners
         ]
         self._sessions: dict[str, NodeSession] = {}  # By name, including nodes that the topology does not have.
+        self._receipts: deque[EpochReceipt] = deque(maxlen=MAX_RECEIPT_COUNT)
         self._reports = ReportTable()
         self._probes: dict[int, _ForwardedProbe] = {}
         self._probe_ids = itertools.count()
@@ -228,6 +231,7 @@ class Frontend:
         link.pending.connections = dict.fromkeys(self.distributor.sessions, True)
         link.pending.credentials = self._get_latest_credentials()
         link.pending.reports = list(self._reports.reports.values())
+        link.pending.receipts = list(self._receipts)
         link.pending.held_epochs = list({session.held_epoch for session in self._sessions.values()})
         if (builder := self.distributor.builder) is not None:
             link.pending.held_epochs.append((builder.plan.epoch, builder.epoch_hash))
@@ -240,7 +244,11 @@ class Frontend:
         builder, previous_hash = self.distributor.builder, last_chunk.previous_hash
         if builder is not None and not delta.is_snapshot and previous_hash not in (None, builder.epoch_hash):
             raise PlanDeltaError(f"epoch {delta.epoch} follows hash {previous_hash}; expected {builder.epoch_hash}")
+        receipt = EpochReceipt(self.distributor.epoch, delta.epoch, time.monotonic())
         self.distributor.apply_delta(delta, last_chunk.epoch_hash or "")
+        self._receipts.append(receipt)
+        for link in self.links:
+            link.pending.receipts.append(receipt)
         credentials = delta.directives.credentials if delta.directives else ()
         if (signed := last_chunk.signed_credentials) is not None:
             self.distributor.signed_credentials = signed

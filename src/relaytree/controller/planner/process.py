@@ -57,7 +57,7 @@ async def serve_planner(
         topology = load_initial_topology(options.config_directory)
         replica = PlannerReplica(topology, settings, event_log, {frontend.site for frontend in config.frontends})
         replica.planning.first_worker = first_worker
-        billed_log = BilledLog(replica)
+        billed_log = BilledLog(replica, len(config.frontends))
         service = ReplicaService(options, data_directory, is_first_start, billed_log, event_log)
         replica.handle_frontend_epoch = service.handle_witnessed_epoch
         service.handle_epoch_loss = replica.record_epoch_loss

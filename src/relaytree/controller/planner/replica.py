@@ -6,6 +6,7 @@ Every replica receives all reports and connection changes, so a new leader has n
 import asyncio
 import math
 import random
+from collections import deque
 from collections.abc import Callable, Collection
 
 import structlog
@@ -20,7 +21,14 @@ from relaytree.controller.planner.planning_loop import EpochLog, PlanningLoop
 from relaytree.controller.planner.report_table import DemandRows, compute_current_demand
 from relaytree.controller.planner.saved_epochs import SavedEntry, SavedEpochs
 from relaytree.controller.timing import MIN_LEADER_SILENCE_S, TICK_INTERVAL_S
-from relaytree.model.control_messages import FrontendMessage, FrontendState, ProbeBatch, SequencedReport
+from relaytree.model.control_messages import (
+    MAX_RECEIPT_COUNT,
+    EpochReceipt,
+    FrontendMessage,
+    FrontendState,
+    ProbeBatch,
+    SequencedReport,
+)
 from relaytree.model.delay_histogram import add_histograms
 from relaytree.model.lost_epochs import EpochLoss
 from relaytree.model.plan import Plan, create_empty_plan
@@ -53,6 +61,7 @@ class PlannerReplica:
         self.planning = PlanningLoop(self.saved, initial_topology, settings, event_log)
         self.router = ProbeRouter()
         self.frontends: dict[str, FrontendPeer] = {}
+        self.receipts: dict[str, deque[EpochReceipt]] = {}  # By frontend, from its latest connection.
         self.delay_frame_counts: list[int] = []  # A delay_histogram of all edges, since the start of this process.
         self.received_report_count = 0
         self.handle_frontend_epoch: Callable[[int, str], None] = lambda _epoch, _epoch_hash: None
@@ -95,6 +104,16 @@ class PlannerReplica:
     def _has_child_in_site(self, node: int, site: int) -> bool:
         plan = self.saved.plan
         return plan is not None and has_child_in_site(plan, self.planning.reports.reports, node, site)
+
+    def has_nodes_with_lost_epoch(self) -> bool:
+        """Return whether a working node still follows the reservations of an epoch that the log has lost."""
+        plan, reports = self.saved.plan, self.planning.reports.reports
+        if plan is None or self.epoch_loss is None:
+            return False
+        return any(
+            report.state.is_epoch_lost and node not in plan.lost_nodes and self.router.is_connected(node)
+            for node, report in reports.items()
+        )
 
     def record_epoch_loss(self, loss: EpochLoss | None) -> None:
         if loss is not None and (self.epoch_loss is None or loss.last_epoch > self.epoch_loss.last_epoch):
@@ -150,6 +169,7 @@ class PlannerReplica:
         name = connection.peer.name
         if name in self.frontends:
             self._remove_frontend(name, self.frontends[name])
+        self.receipts.pop(name, None)
         frontend = self.frontends[name] = FrontendPeer(connection, self.saved, self.planning, self._clock)
         try:
             await frontend.run(lambda state: self._handle_frontend_state(name, state))
@@ -165,6 +185,7 @@ class PlannerReplica:
     def _handle_frontend_state(self, name: str, state: FrontendState) -> None:
         for epoch, epoch_hash in ((state.epoch, ""), *state.held_epochs):
             self.handle_frontend_epoch(epoch, epoch_hash)
+        self.receipts.setdefault(name, deque(maxlen=MAX_RECEIPT_COUNT)).extend(state.receipts)
         if state.credentials:
             self.planning.add_credentials(state.credentials)
         self.router.handle_frontend_state(name, state, self._clock.get_time_s())
