@@ -16,6 +16,7 @@ from relaytree.controller.frontend.planner_link import PlannerLink
 from relaytree.controller.planner.report_table import ReportTable, find_report_error, restrict_report
 from relaytree.controller.timing import BATCH_DELAY_S, DISCONNECTION_TIMEOUT_S, PING_TIMEOUT_S, TICK_INTERVAL_S
 from relaytree.model.control_messages import (
+    MAX_RECEIPT_COUNT,
     NODE_SILENCE_TIMEOUT_S,
     Acknowledgement,
     Confirmation,
@@ -23,6 +24,7 @@ from relaytree.model.control_messages import (
     ConfirmationRequest,
     DelayReport,
     EntryChunk,
+    EpochReceipt,
     Heartbeat,
     NodeHello,
     NodeMessage,
