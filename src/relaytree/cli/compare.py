@@ -93,10 +93,8 @@ def _print_tables(comparison: Comparison) -> None:
         totals.add_row(
             *(policy.name, policy.settings, format(bill.total, cost_format), f"{report.bill_ratio:.3f}"),
             format(report.peak_bill, cost_format),
-            *(
-                f"{count:,}"
-                for count in (report.refusal_count, report.max_unprotected_pair_count, report.late_pair_count)
-            ),
+            *(f"{count:,}" for count in (report.refusal_count, report.max_unprotected_pair_count)),
+            f"{report.late_pair_count:,}" if report.delay_checks else "-",
         )
         costs = bill.origin, bill.trunk, bill.local, *report.bill_components.values()
         splits.add_row(policy.name, *(format(cost, cost_format) for cost in costs))

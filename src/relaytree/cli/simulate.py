@@ -133,6 +133,8 @@ def _print_summary(report: SimulationReport) -> None:
             f"nodes raised {report.floor_raise_count:,} link floors and {report.rate_request_count:,} rate requests; "
             f"{report.policed_frame_count:,} frames exceeded their channel's envelope"
         )
+    else:
+        print("delays were not measured, because no frame was delivered")
     if report.last_late_frame_s is not None:
         print(f"{report.late_frame_pair_count:,} pairs had a late frame, the last at {report.last_late_frame_s:g} s")
         for wait in report.longest_waits[:_PRINTED_LINK_COUNT]:

@@ -36,7 +36,7 @@ def write_run_report(report: Report, directory: Path) -> None:
         (
             *(fault.time_s, fault.action, fault.format_target(), fault.cut_off_pair_count, fault.downstream_pair_count),
             fault.max_stall_ms if fault.downstream_pair_count else None,
-            *(fault.lost_frame_count + fault.cut_off_lost_frame_count, fault.next_epoch_ms),
+            *(fault.lost_frame_count + fault.cut_off_lost_frame_count, fault.ended_stream_count, fault.next_epoch_ms),
         )
         for fault in report.faults
     ]
@@ -61,7 +61,7 @@ def write_run_report(report: Report, directory: Path) -> None:
             },
             markers,
         ),
-        Table("Faults (dashed lines above)", [*fault_headers, "next epoch, ms"], faults, is_wide=True),
+        Table("Faults (dashed lines above)", [*fault_headers, "ended streams", "next epoch, ms"], faults, is_wide=True),
         Table("Gaps", ["cause"], [(line,) for line in explain_gaps(report)], is_wide=True),
         Table("Violations", ["time, s", "kind", "message", "evidence"], violations, is_wide=True),
     ]

@@ -29,7 +29,7 @@ class FaultEffect(msgspec.Struct):
     downstream_pair_count: int = 0
     max_stall_ms: float = 0.0  # The longest interval without a frame that overlaps the 2 s after the fault.
     lost_frame_count: int = 0
-    ended_stream_count: int = 0
+    ended_stream_count: int = 0  # Subscriptions that got an end record, of both kinds of pairs.
 
     def format_target(self) -> str:
         is_resolved_by_role = self.target.startswith(("relay:", "planner:"))
@@ -52,6 +52,7 @@ class ViewerStatistics:
         self.worst_p99_delay_s = self.worst_keyframe_p99_delay_s = self.max_stall_s = 0.0
         self.requested_pair_time_s = self.unserved_pair_time_s = 0.0
         self.refused_periods_s: dict[tuple[int, int], list[tuple[float, float]]] = {}  # As `served_demand.Periods`.
+        self._counted_pairs: set[tuple[int, int, int]] = set()  # (index of the fault, channel, edge)
         self.fault_effects = [self._create_fault_effect(outage) for outage in observations.faults.outages]
 
     def measure_pair(self, pair: Pair, samples: DelaySamples) -> None:
@@ -122,7 +123,7 @@ class ViewerStatistics:
         faults, end_time_s = self._observations.faults, streams[-1].request.end_time_s
         times_s = np.concatenate([*(stream.receive_times_s for stream in streams), [end_time_s]])
         gaps = [(gap.time_s, stream.count_lost_frames(gap)) for stream in streams for gap in stream.request.gaps]
-        for outage, effect in zip(faults.outages, self.fault_effects, strict=True):
+        for index, (outage, effect) in enumerate(zip(faults.outages, self.fault_effects, strict=True)):
             first_time_s, last_time_s = outage.start_time_s, outage.start_time_s + RECOVERY_LIMIT_S
             if not times_s[0] < first_time_s < end_time_s:
                 continue
@@ -142,17 +143,19 @@ class ViewerStatistics:
             # A gap marker precedes the first frame after a stall, and counts for the first fault that explains it.
             lost_frame_count = sum(count for time_s, count in gaps if first_time_s <= time_s <= nearby_times_s[-1])
             gaps = [gap for gap in gaps if gap[0] > nearby_times_s[-1]]
-            if is_cut_off:
-                effect.cut_off_pair_count += 1
-                effect.cut_off_lost_frame_count += lost_frame_count
-                continue
-            effect.downstream_pair_count += 1
-            effect.lost_frame_count += lost_frame_count
-            effect.max_stall_ms = max(effect.max_stall_ms, round(float(np.diff(nearby_times_s).max()) * 1000, 1))
             effect.ended_stream_count += sum(
                 stream.request.outcome == "ended" and first_time_s <= stream.request.end_time_s <= last_time_s
                 for stream in streams
             )
+            is_new_pair = (index, pair.channel, pair.edge) not in self._counted_pairs
+            self._counted_pairs.add((index, pair.channel, pair.edge))
+            if is_cut_off:
+                effect.cut_off_pair_count += is_new_pair
+                effect.cut_off_lost_frame_count += lost_frame_count
+                continue
+            effect.downstream_pair_count += is_new_pair
+            effect.lost_frame_count += lost_frame_count
+            effect.max_stall_ms = max(effect.max_stall_ms, round(float(np.diff(nearby_times_s).max()) * 1000, 1))
 
     def _create_fault_effect(self, outage: Outage) -> FaultEffect:
         fault = outage.fault

@@ -1,4 +1,5 @@
 import json
+import re
 import sys
 
 import pytest
@@ -43,6 +44,21 @@ def test_report_has_time_averaged_bill_and_viewer_statistics(history):
         "next_epoch_ms": 10_000,
     }
     assert {name: report["faults"][0][name] for name in expected_effect} == pytest.approx(expected_effect)
+
+
+@pytest.mark.parametrize(
+    ("target", "field", "pair_count"),
+    [("node:east-1", "downstream_pair_count", 1), ("node:origin", "cut_off_pair_count", 2)],
+)
+def test_fault_counts_each_pair_once_and_each_ended_stream(history, monkeypatch, capsys, target, field, pair_count):
+    history.add_fault("pause", target, 5, 3)
+    for viewing in (history.east, history.watch("east-2", 1), history.watch("east-2", 2)):
+        viewing.end(5, 6)
+    report = create_report(history.write())
+    assert (getattr(report.faults[0], field), report.faults[0].ended_stream_count) == (pair_count, 3)
+    run_verify(history.directory, monkeypatch)
+    assert "<th>ended streams</th>" in (history.directory / "report.html").read_text()
+    assert re.search(rf"ended[\s\S]*pause {target} .* 3 +-", capsys.readouterr().out)
 
 
 def test_verify_exits_with_0_for_valid_history(history, monkeypatch, capsys):

@@ -82,10 +82,14 @@ class FramePlayer:
             self._late_frame_count = int(self.playback.state["late_frame_count"][0])
             self.last_late_frame_s = round(end_time_s, 3)
 
-    def finish_check(self) -> DelayCheck:
-        """Return the delays since the previous call."""
+    def finish_check(self) -> DelayCheck | None:
+        """Return the delays since the previous call, or None if no edge has delivered a frame."""
         state, histogram = self.playback.state[0], self.playback.keyframe_histogram
         median_ms, p99_ms = np.searchsorted(histogram.cumsum(), histogram.sum() * np.array([0.5, 0.99])).tolist()
+        if not histogram.any():
+            if not state["worst_s"]:
+                return None
+            median_ms = p99_ms = None
         worst_ms = round(1000 * float(state["worst_s"]), 2)
         check = DelayCheck(round(self._time_s, 6), worst_ms, p99_ms, median_ms, self._late_frame_count)
         state["worst_s"] = state["late_frame_count"] = histogram[:] = self._late_frame_count = 0

@@ -35,8 +35,8 @@ class DelayCheck(msgspec.Struct):
 
     time_s: float
     worst_ms: float
-    p99_keyframe_ms: float
-    median_keyframe_ms: float
+    p99_keyframe_ms: float | None  # None if none of them was a keyframe.
+    median_keyframe_ms: float | None
     late_frame_count: int
 
 

@@ -401,7 +401,8 @@ class Simulator:
         self._samples.append(sample)
 
     def _check_delays(self) -> None:
-        self._delay_checks.append(self._frames.finish_check())
+        if (check := self._frames.finish_check()) is not None:
+            self._delay_checks.append(check)
 
     def _count_late_pairs(self) -> tuple[int, int]:
         """Return the number of pairs whose p99 of frames or of keyframes is late, and of pairs with any late frame."""
