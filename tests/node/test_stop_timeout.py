@@ -1,7 +1,6 @@
-"""How long a stopping edge waits for its children."""
+"""How long a stopping edge waits for its children. The event loop's clock is advanced, so no test waits."""
 
 import asyncio
-import itertools
 from types import SimpleNamespace
 
 import pytest
@@ -9,20 +8,29 @@ import pytest
 from relaytree.node import process
 
 
-@pytest.mark.parametrize("final_count", [0, 3])
-async def test_edge_outlasts_its_timeout_only_while_children_leave(monkeypatch, final_count):
-    monkeypatch.setattr(process, "DRAIN_TIMEOUT_S", 0.3)
-    falling_counts = iter(range(20, final_count, -1))
-    counts = itertools.chain(falling_counts, itertools.repeat(final_count))
-    node = SimpleNamespace(start_draining=lambda: None, count_child_subscriptions=lambda: next(counts))
-    await asyncio.wait_for(process._drain_node(node, asyncio.Event()), 30)
-    assert list(falling_counts) == []
+@pytest.mark.parametrize("has_second_signal", [False, True])
+def test_edge_exits_only_without_children_or_on_a_second_signal(has_second_signal):
+    state, signal_received = SimpleNamespace(child_count=3, now_s=0.0), asyncio.Event()
+    node = SimpleNamespace(start_draining=lambda: None, count_child_subscriptions=lambda: state.child_count)
 
+    async def advance_clock(duration_s):
+        for _ in range(10 * duration_s):
+            state.now_s += 0.1
+            await asyncio.sleep(0)
 
-@pytest.mark.xfail(reason="J3", strict=True)
-async def test_edge_stops_at_its_timeout_while_children_leave(monkeypatch):
-    monkeypatch.setattr(process, "DRAIN_TIMEOUT_S", 0.3)
-    counts = iter(range(20, -1, -1))
-    node = SimpleNamespace(start_draining=lambda: None, count_child_subscriptions=lambda: next(counts))
-    await process._drain_node(node, asyncio.Event())
-    assert list(counts)
+    async def stop_node():
+        task = asyncio.create_task(process._drain_node(node, signal_received))
+        for child_count in (3, 1):
+            state.child_count = child_count
+            await advance_clock(100)
+            assert not task.done()
+        if has_second_signal:
+            signal_received.set()
+        else:
+            state.child_count = 0
+        await advance_clock(1)
+        assert task.done() and task.exception() is None
+
+    with asyncio.Runner(loop_factory=asyncio.SelectorEventLoop) as runner:
+        runner.get_loop().time = lambda: state.now_s
+        runner.run(stop_node())

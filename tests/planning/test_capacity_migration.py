@@ -37,7 +37,7 @@ def test_every_epoch_of_the_change_serves_every_pair(driver):
 @pytest.mark.parametrize("has_new_leader", [False, True])
 def test_interrupted_migration_ends_with_the_latest_topology(driver, has_new_leader):
     driver.engine.set_topology(target := create_ring({1: 6, 3: 3}))
-    driver.run_for(0.3)
+    driver.run_for(0.3, is_acknowledging=False)
     assert driver.engine.is_migration_running()
     if has_new_leader:
         driver = EngineDriver(driver.plan, driver.pairs)

@@ -128,17 +128,17 @@ def test_drained_site_with_an_origin_carries_no_transit(direct_price: float) -> 
     assert list_senders(inspector) == {0, 4} and not inspector.refused_pairs
 
 
-@pytest.mark.parametrize(("capacity_mbps", "has_cutovers"), [(7.0, True), (9.0, False)])
-def test_stopping_relay_is_relieved_in_time_on_full_trunks(capacity_mbps: float, has_cutovers: bool) -> None:
+@pytest.mark.parametrize(("capacity_mbps", "has_transfers"), [(7.0, True), (9.0, False)])
+def test_stopping_relay_is_relieved_in_time_on_full_trunks(capacity_mbps: float, has_transfers: bool) -> None:
     trunks = [create_trunk(site, site + 1, capacity_mbps=capacity_mbps) for site in range(2)]
     pairs = [(channel, edge) for channel in range(6) for edge in range(1, 7)]
     driver = EngineDriver(create_topology([3, 3], trunks, map(create_channel, range(6))), pairs)
     relay = min(list_senders(driver.settle()) - {0})
     driver.engine.handle_report(NodeReport(relay, 0, driver.plan.epoch, is_draining=True))
-    cutovers = {result.plan.directives.cutover_channels for result in driver.run_for(6)}
+    transfers = {result.plan.directives.transferred_channels for result in driver.run_for(6)}
     inspector = driver.settle(0)
     assert relay not in list_senders(inspector) and not inspector.refused_pairs
-    assert max(map(len, cutovers)) == has_cutovers
+    assert max(map(len, transfers)) == has_transfers
 
 
 @pytest.mark.parametrize(("delay_ms", "expected_relay"), [(200.0, 2), (500.0, 1)])
@@ -178,19 +178,19 @@ def start_full_chain(channel_count: int) -> tuple[EngineDriver, int]:
     return driver, min(list_senders(driver.settle()) - {0})
 
 
-def test_cutover_gets_the_spare_of_its_trunk_and_the_next_one_waits_for_its_repair() -> None:
+def test_transfer_gets_the_spare_of_its_trunk_and_the_next_one_waits_for_its_acknowledgement() -> None:
     driver, relay = start_full_chain(8)
     driver.engine.handle_report(NodeReport(relay, 0, driver.plan.epoch, is_draining=True))
+    driver.engine.report_routes(driver.plan.epoch, [(channel, 3, relay) for channel in range(8)])
     driver.run_for(0.01)
-    cutover_channels, links = driver.plan.directives.cutover_channels, driver.plan.links
+    transferred_channels, links = driver.plan.directives.transferred_channels, driver.plan.links
     new_link = links[(links["source"] == 0) & (links["target"] == 3 - relay)][0]
-    assert len(cutover_channels) == 1 and new_link["limit_kbps"] > new_link["join_limit_kbps"] + 500
-    driver.engine.handle_report(NodeReport(3, 0, driver.plan.epoch, unserved_channels=cutover_channels))
+    assert len(transferred_channels) == 1 and new_link["limit_kbps"] > new_link["join_limit_kbps"] + 500
     driver.run_for(1)
-    assert driver.plan.directives.cutover_channels == cutover_channels
+    assert driver.plan.directives.transferred_channels == transferred_channels
     driver.engine.handle_report(NodeReport(3, 0, driver.plan.epoch))
     driver.run_for(0.1)
-    assert driver.plan.directives.cutover_channels not in (cutover_channels, ())
+    assert driver.plan.directives.transferred_channels not in (transferred_channels, ())
 
 
 def test_relay_that_is_removed_together_with_capacity_hands_over() -> None:
@@ -199,7 +199,7 @@ def test_relay_that_is_removed_together_with_capacity_hands_over() -> None:
     nodes = tuple(replace(node, is_removed=index == relay) for index, node in enumerate(topology.nodes))
     trunks = create_trunk(0, 1, capacity_mbps=8.5), topology.trunks[1]
     driver.engine.set_topology(replace(topology, nodes=nodes, trunks=trunks))
-    assert any(result.plan.directives.cutover_channels for result in driver.run_for(10))
+    assert any(result.plan.directives.transferred_channels for result in driver.run_for(10))
     assert driver.plan.topology == replace(topology, nodes=nodes, trunks=trunks) and not driver.settle().refused_pairs
 
 
@@ -210,7 +210,7 @@ def test_removed_relay_on_a_full_trunk_hands_over_before_it_leaves_the_topology(
     nodes = tuple(replace(node, is_removed=index == relay) for index, node in enumerate(topology.nodes))
     driver.engine.set_topology(replace(topology, nodes=nodes))
     driver.run_for(0.01)
-    assert driver.plan.topology.nodes[relay].is_retiring and driver.plan.directives.cutover_channels
+    assert driver.plan.topology.nodes[relay].is_retiring and driver.plan.directives.transferred_channels
     if has_new_leader:
         driver = EngineDriver(driver.plan, driver.pairs)
     assert not any(len(result.plan.refusals) for result in driver.run_for(10))
@@ -241,28 +241,7 @@ def test_removed_relay_whose_address_is_reused_hands_over() -> None:
     driver.settle()
     nodes = [replace(node, is_removed=index == relay) for index, node in enumerate(topology.nodes)]
     driver.engine.set_topology(replace(topology, nodes=(*nodes, replace(topology.nodes[relay], name="successor"))))
-    assert any(result.plan.directives.cutover_channels for result in driver.run_for(10))
+    assert any(result.plan.directives.transferred_channels for result in driver.run_for(10))
     last_plan = [result.plan for result in driver.results if result.plan.topology.nodes[relay].is_retiring][-1]
     assert not find_route_senders(last_plan)[:, [relay, len(nodes)]].any()  # The successor cannot run yet.
     assert driver.plan.topology.nodes[relay].is_removed
-
-
-def stop_gateway_of_earlier_release() -> tuple[EngineDriver, int]:
-    """Return the driver after 9 s, and the gateway, which has viewers of every channel behind a full trunk."""
-    topology = create_topology([3], [create_trunk(0, 1, capacity_mbps=7)], map(create_channel, range(6)))
-    driver = EngineDriver(topology, [(channel, edge) for channel in range(6) for edge in range(1, 4)])
-    relay = min(list_senders(driver.settle()) - {0})
-    driver.engine.handle_report(NodeReport(relay, 0, driver.plan.epoch, is_draining=True, ignores_cutovers=True))
-    driver.run_for(9)
-    return driver, relay
-
-
-def test_no_cutover_relies_on_a_gateway_of_an_earlier_release() -> None:
-    driver, _ = stop_gateway_of_earlier_release()
-    assert not any(each.plan.directives.cutover_channels or len(each.plan.refusals) for each in driver.results)
-
-
-@pytest.mark.xfail(reason="DC3", strict=True)
-def test_gateway_of_an_earlier_release_is_relieved_behind_a_full_trunk() -> None:
-    driver, relay = stop_gateway_of_earlier_release()
-    assert relay not in list_senders(driver.settle(0))

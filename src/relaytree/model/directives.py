@@ -39,8 +39,8 @@ class Directives(msgspec.Struct, frozen=True):
     drained_sites: frozenset[int] = frozenset()  # A node that is added to one of these joins `drained_nodes`.
     events: tuple[AudienceEvent, ...] = ()
     capacity_change: CapacityChange | None = None  # Set by the planner; see planning.topology_transition.
-    # Set by the planner: these channels leave a stopping edge break-before-make; see planning.routing.evacuation.
-    cutover_channels: tuple[int, ...] = ()
+    # Set by the planner: a move of these channels may exceed its link's limit; see planning.moves.transfers.
+    transferred_channels: tuple[int, ...] = msgspec.field(default=(), name="cutover_channels")  # The stored name.
     are_events_early: bool = False  # Set by the planner; see planning.event_capacity.
     credentials: tuple[Credential, ...] = ()  # Empty: the tokens of config.json.
 

@@ -112,7 +112,7 @@ class NodeUpdate(msgspec.Struct, frozen=True, omit_defaults=True, tag=True):
     origin_start: OriginStart | None = None  # Origins only; omitted if unchanged.
     compressed_site: bytes | None = None  # Replaces a large `site`, if the node's hello allows that.
     is_drained: bool = False  # By the operator.
-    cutover_channels: tuple[int, ...] = ()  # A node leaves its old parent for these before the new one has the rate.
+    transferred_channels: tuple[int, ...] = ()  # A move of these may exceed the limit of its link.
     event_channels: tuple[int, ...] = ()  # Join limits do not apply to these, because they exclude idle event branches.
     event_targets: dict[int, tuple[int, ...]] = {}  # For some `event_channels`: the only children with that exemption.
     is_topology_changing: bool = False  # Refusals also end the streams that were admitted earlier.
@@ -158,7 +158,7 @@ class NodePlan:
         self.stale_index_callbacks: list[Callable[[StaleIndexes], None]] = []
         self.credentials: tuple[Credential, ...] = ()
         self.directory_callbacks: list[Callable[[], None]] = []  # Called after an update that has a directory.
-        self.cutover_channels: tuple[int, ...] = ()
+        self.transferred_channels: tuple[int, ...] = ()
         self.event_channels: tuple[int, ...] = ()
         self._event_targets: dict[int, tuple[int, ...]] = {}
         self.site_edges: list[int] = []
@@ -204,7 +204,7 @@ class NodePlan:
         self.origin_start = update.origin_start or self.origin_start
         self.is_drained, self.is_topology_changing = update.is_drained, update.is_topology_changing
         self.credentials = merge_credentials(update.credentials, self.credentials)
-        self.cutover_channels, self.event_channels = update.cutover_channels, update.event_channels
+        self.transferred_channels, self.event_channels = update.transferred_channels, update.event_channels
         self._event_targets = update.event_targets
         self.epoch, self.epoch_hash = update.epoch, update.epoch_hash
         for callback in self.directory_callbacks if update.directory is not None else ():

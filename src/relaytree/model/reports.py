@@ -77,8 +77,6 @@ class NodeReport(msgspec.Struct, omit_defaults=True, tag=True, gc=False):
     omits_publishers: bool = False
     # Set by the frontend for an origin that applies `OriginAssignment.is_closed`, which earlier releases ignore.
     supports_closed_channels: bool = False
-    # Set by the frontend for an edge of a release that ignores `NodeUpdate.cutover_channels`.
-    ignores_cutovers: bool = False
     # Set by a planner whose log has skipped `epoch`.
     is_epoch_lost: bool = False
     # Origins only: the offered channels whose publisher here will send a keyframe when a handover would end.

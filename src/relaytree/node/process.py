@@ -24,9 +24,6 @@ from relaytree.runtime.process_control import ignore_sighup
 # Net allocations between collections. Frames are tracked objects that expire in batches; below the size of a batch,
 # the collector would traverse the whole replay buffer every few seconds and find nothing.
 GC_THRESHOLD = 10_000
-DRAIN_TIMEOUT_S = 10.0
-# On a full trunk the children leave one at a time. Stopping while they still do would lose the others' frames.
-DRAIN_PROGRESS_TIMEOUT_S = 4.0
 DRAIN_POLL_INTERVAL_S = 0.05
 
 _logger = structlog.get_logger()
@@ -88,14 +85,9 @@ async def _serve_until_signal(options: ProcessOptions, event_log: EventLog) -> N
 
 async def _drain_node(node: NetworkNode, signal_received: asyncio.Event) -> None:
     node.start_draining()
-    with contextlib.suppress(TimeoutError):
-        async with asyncio.timeout(DRAIN_TIMEOUT_S) as timeout:
-            min_count = node.count_child_subscriptions()
-            while (count := node.count_child_subscriptions()) and not signal_received.is_set():
-                if count < min_count:
-                    min_count, now_s = count, asyncio.get_running_loop().time()
-                    timeout.reschedule(max(timeout.when() or now_s, now_s + DRAIN_PROGRESS_TIMEOUT_S))
-                await asyncio.sleep(DRAIN_POLL_INTERVAL_S)
+    _logger.info("node_draining", child_subscription_count=node.count_child_subscriptions())
+    while node.count_child_subscriptions() and not signal_received.is_set():
+        await asyncio.sleep(DRAIN_POLL_INTERVAL_S)
     _logger.info("node_stopping", child_subscription_count=node.count_child_subscriptions())
 
 

@@ -8,36 +8,33 @@ from numpy.typing import NDArray
 
 from relaytree.model.directives import CapacityChange
 from relaytree.planning.planner import Planner
-from relaytree.planning.routing.packing import Packer
 
-_ROUND_DURATION_S = 0.8  # The overlaps of one round of moves last this long.
 _MAX_ROUND_COUNT, _MAX_SEARCH_COUNT = 10, 4
-_SEED = 1
 
 
 class CapacityMigration:
     def __init__(self, planner: Planner, change: CapacityChange) -> None:
         """`planner` has the topology of `create_transition`, to which `change` applies."""
         self.change, self._planner = change, planner
-        self.deadline_s, self.is_finished = -np.inf, False
-        rng = np.random.default_rng(_SEED)
-        self._packer = Packer(planner.network, planner.graph, planner.demand, planner.editor, rng)
+        self.is_finished, self._packer = False, planner.resolver.packer
         self._round_count = self._search_count = 0
 
-    def move_channels(self, now_s: float) -> bool:
+    def is_round_due(self) -> bool:
+        return not self._packer.is_round_running()
+
+    def move_channels(self) -> bool:
         """Run a round if one is due, and return whether a channel moved. A round without a move is the last."""
-        if now_s < self.deadline_s or self.is_finished:
+        if self.is_finished or not self.is_round_due():
             return False
-        editor, expiry_s = self._planner.editor, now_s + _ROUND_DURATION_S
+        editor = self._planner.editor
         moved_count, self._round_count = editor.moved_count, self._round_count + 1
         if self._round_count <= _MAX_ROUND_COUNT:
-            self._packer.advance_migration(expiry_s)
+            self._packer.advance_migration()
             while editor.moved_count == moved_count and self._search_count < _MAX_SEARCH_COUNT:
                 self._search_count += 1
                 self._packer.search_fitting_routes(self._compute_capacities_kbps())
-                self._packer.advance_migration(expiry_s)
+                self._packer.advance_migration()
         self.is_finished = editor.moved_count == moved_count
-        self.deadline_s = now_s if self.is_finished else expiry_s
         return not self.is_finished
 
     def _compute_capacities_kbps(self) -> NDArray[np.float64]:

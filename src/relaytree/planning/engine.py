@@ -33,17 +33,16 @@ from relaytree.planning.capacity.unadmitted_pairs import UnadmittedPairs
 from relaytree.planning.capacity_migration import CapacityMigration
 from relaytree.planning.demand.reported_routes import ReportedRoutes
 from relaytree.planning.follower import PlanFollower
+from relaytree.planning.moves.overlaps import Moves
 from relaytree.planning.origin_failover import OriginFailover, OriginInputs
 from relaytree.planning.origin_moves import set_active_origins
 from relaytree.planning.planner import Planner
 from relaytree.planning.result import DrainProgress, PlanResult, PlanStatistics
 from relaytree.planning.routing.refusals import create_refusals, find_unserved_pairs
 from relaytree.planning.routing.relief import Relief
-from relaytree.planning.routing.tree_editor import OVERLAP_DURATION_S
 from relaytree.planning.schedule import Cause, Schedule, Timers
 from relaytree.planning.settings import PlannerSettings
 from relaytree.planning.strategy import Strategy
-from relaytree.planning.tables.links import remove_overlaps
 from relaytree.planning.tables.route_tables import encode_routes
 from relaytree.planning.tables.state import ACTIVE, ADMITTED, WATCHED
 from relaytree.planning.topology_transition import (
@@ -63,6 +62,7 @@ _ROUTES_PER_BRANCH = 20  # Sizing visits this many (channel, node) routes in the
 _SIZING_BUDGET_PER_CHANGE, _SIZING_BUDGET_PER_S = 100, 1e6
 # A surging channel's tree is solved again after this time, when its first viewers have been served.
 _SURGE_DELAY_S = 3.0
+_SURGE_ROUND_INTERVAL_S = 1.5
 # Then the limits are renewed too, if the number of pairs has grown by this share since they last were.
 _RENEWAL_GROWTH_FRACTION = 0.25
 _RENEWAL_MOVED_FRACTION = 0.02  # Or if surges have moved this share of them.
@@ -99,12 +99,12 @@ class PlanningEngine:
         self._lost_nodes, self._lost_trunks = saved_plan.lost_nodes, saved_plan.lost_trunks
         self._directives = saved_plan.directives
         self._draining_nodes: set[int] = set()
-        self._legacy_edges: set[int] = set()  # Those with `NodeReport.ignores_cutovers`.
         self._partitioned_nodes: frozenset[int] = frozenset()
         self._incarnations: dict[int, int] = {}
         self._floor_kbps: dict[int, dict[int, int]] = {}
         self._temporary_rates, self._descriptor_raises = TemporaryRates(), DescriptorRaises()
         self._unadmitted_pairs, self._reported_routes = UnadmittedPairs(), ReportedRoutes()
+        self._moves = Moves(self._acknowledgements, self._reported_routes)
         self._new_blocked_pairs: list[tuple[int, int]] = []
         self._schedule, self._relief = Schedule(), Relief()
         self._follower: PlanFollower | None = None
@@ -139,6 +139,7 @@ class PlanningEngine:
         self._unadmitted_pairs.record_report(node, report.blocked_channels, report.detoured_channels)
         parents = dict.fromkeys((*report.blocked_channels, *report.unserved_channels), NO_NODE) | report.detour_parents
         if self._reported_routes.record_report(node, report.epoch, parents):
+            self._moves.note_report()
             self._review_refusals()
         excess_kbps = {target: rate for target, rate in report.excess_kbps.items() if 0 <= target < node_count}
         closed_sources = [source for source in report.closed_sources if 0 <= source < node_count]
@@ -154,7 +155,6 @@ class PlanningEngine:
             self._has_origin_report |= self._failover.record_report(report, self.plan)
         if self._failover.record_conflicts(report) | self._failover.record_shedding(report):
             self._invalidate_availability()
-        (self._legacy_edges.add if report.ignores_cutovers else self._legacy_edges.discard)(node)
         if report.is_draining != (node in self._draining_nodes):
             self._draining_nodes ^= {node}
             self._invalidate_availability()
@@ -177,6 +177,7 @@ class PlanningEngine:
     def report_routes(self, epoch: int, rows: Iterable[tuple[int, int, int]]) -> None:
         """Record every node's `detour_parents` as (channel, node, parent), and its `unserved_channels` with NO_NODE."""
         if self._reported_routes.replace_reports(len(self.plan.topology.nodes), epoch, rows):
+            self._moves.note_report()
             self._review_refusals()
 
     def set_steered_percent(self, edge: int, percent: int) -> None:
@@ -204,7 +205,8 @@ class PlanningEngine:
 
     def acknowledge_epoch(self, epoch: int, excess_kbps: dict[tuple[int, int], int] | None = None) -> None:
         """Record that every node adopted `epoch`; `excess_kbps` is `NodeReport.excess_kbps` by (source, target)."""
-        self._acknowledgements = Acknowledgements(dict.fromkeys(range(len(self.plan.topology.nodes)), epoch))
+        self._acknowledgements.epochs = dict.fromkeys(range(len(self.plan.topology.nodes)), epoch)
+        self._acknowledgements.excess_kbps, self._acknowledgements.closed_sources = {}, {}
         for (source, target), rate_kbps in (excess_kbps or {}).items():
             self._acknowledgements.excess_kbps.setdefault(source, {})[target] = rate_kbps
         self._note_acknowledgement()
@@ -271,7 +273,7 @@ class PlanningEngine:
         self._invalidate_availability()
 
     def get_drain_progress(self) -> DrainProgress:
-        is_moving = self._is_availability_stale or self._planner.evacuation.deadline_s is not None
+        is_moving = self._is_availability_stale or self._planner.evacuation.is_running
         drains = self._planner.drains
         return DrainProgress(drains.evacuated_epoch, None if is_moving else self.plan.epoch, drains.interrupted)
 
@@ -351,7 +353,7 @@ class PlanningEngine:
         """
         self._finish_migration()
         self._remove_retired_origins(now_s)
-        self._remove_retired_edges(now_s)
+        self._remove_retired_edges()
         planner = self._planner
         planner.editor.now_s = now_s = float(now_s)
         if self._follower is not None:
@@ -381,7 +383,7 @@ class PlanningEngine:
         if self.plan.epoch == 0:
             planner.refine_first_plan()
         elif self._migration is not None:
-            self._is_headroom_stale |= self._migration.move_channels(now_s)
+            self._is_headroom_stale |= self._migration.move_channels()
             self._full_plan_s = now_s + self._settings.full_plan_interval_s  # It would undo the moves.
         else:
             unserved_count = self._count_unserved_pairs()
@@ -393,8 +395,11 @@ class PlanningEngine:
         if is_renewing:
             self._renewed_pair_count, self._is_renewal_due = planner.demand.pair_count, False
             self._surge_moved_count = 0
-        self._is_headroom_stale |= planner.evacuation.assign_replay_spare()
+        if planner.evacuation.transfer is not None:
+            planner.evacuation.transfer.assign_spare()
+            self._is_headroom_stale = True
         result = self._create_result(causes, is_full, is_renewing)
+        self._moves.start_moves(planner.network, self.plan.epoch, now_s)
         self._close_evacuated_resources()
         return result
 
@@ -431,15 +436,12 @@ class PlanningEngine:
             if list_retiring_nodes(retain_active_origins(target, self.plan), "origin") != self._retiring_origins:
                 self.set_topology(target)
 
-    def _get_retirement_time_s(self) -> float | None:
-        """Return when the retiring edges leave the topology, or None while channels are moving off them."""
-        evacuation = self._planner.evacuation
-        if not self._retiring_edges or self._is_availability_stale or evacuation.deadline_s is not None:
-            return None
-        return evacuation.last_step_s + OVERLAP_DURATION_S
+    def _is_retirement_due(self) -> bool:
+        """Return whether no further channel can leave the retiring edges."""
+        return bool(self._retiring_edges) and not (self._is_availability_stale or self._planner.evacuation.is_running)
 
-    def _remove_retired_edges(self, now_s: float) -> None:
-        if (time_s := self._get_retirement_time_s()) is not None and now_s >= time_s:
+    def _remove_retired_edges(self) -> None:
+        if self._is_retirement_due():
             self._retired_edges = self._retiring_edges
             self.set_topology(compute_target_topology(self.plan))
 
@@ -462,21 +464,26 @@ class PlanningEngine:
 
     def _list_timers(self) -> Timers:
         planner, overlaps = self._planner, self._planner.network.overlaps
+        evacuation_cause = Cause.AVAILABILITY if self._is_evacuation_urgent() else Cause.BLOCKED
         if len(overlaps):
-            yield overlaps["expiry_s"].min(), Cause.BLOCKED if self._count_unserved_pairs() else Cause.RELEASE
+            time_s = -math.inf if self._moves.has_acknowledged_move(planner.network) else overlaps["expiry_s"].min()
+            is_awaited = self._count_unserved_pairs() or planner.evacuation.is_running or self._migration is not None
+            yield time_s, evacuation_cause if is_awaited else Cause.RELEASE
         yield self._refill_s, self._get_release_cause()
         yield self._repair_end_s, Cause.RELEASE
         yield self._event_s, Cause.DEMAND
-        yield self._get_retirement_time_s(), Cause.REQUEST
-        yield None if self._migration is None else self._migration.deadline_s, Cause.REQUEST
+        if self._is_retirement_due() or (self._migration is not None and self._migration.is_round_due()):
+            yield -math.inf, Cause.REQUEST
         yield self._surge_s, Cause.DEMAND
         yield planner.demand.growth.get_deadline_s(), Cause.DEMAND
         yield planner.demand.viewer_edges.get_deadline_s(), Cause.DEMAND
         yield planner.drains.interruption_end_s, Cause.REQUEST
         yield planner.lost_origins.get_deadline_s(), Cause.RELEASE
         yield planner.disconnected_pairs.get_deadline_s(), Cause.RELEASE
-        is_handover = planner.evacuation.is_handover_running()
-        yield planner.evacuation.deadline_s, Cause.AVAILABILITY if is_handover else Cause.BLOCKED
+        yield planner.evacuation.get_deadline_s(), evacuation_cause
+        transfer = planner.evacuation.transfer
+        if transfer is not None and transfer.is_complete(self._moves, self._temporary_rates.list_live_requests()):
+            yield -math.inf, evacuation_cause
         yield self._relief.get_deadline_s(), Cause.BLOCKED
         yield self._unadmitted_pairs.get_deadline_s(), Cause.BLOCKED
         yield planner.slow_links.get_deadline_s(), Cause.AVAILABILITY
@@ -515,13 +522,14 @@ class PlanningEngine:
             self._schedule.add_cause(Cause.RATE)
 
     def _note_acknowledgement(self) -> None:
+        self._moves.note_report()
         if self._has_unreleased_links or self._acknowledgements.excess_kbps:
             self._schedule.add_cause(self._get_release_cause())
 
     def _get_release_cause(self) -> Cause:
         if not self._is_raise_waiting:
             return Cause.RELEASE
-        if self._planner.evacuation.is_handover_running():  # A running stream pauses until the raise.
+        if self._is_evacuation_urgent():
             return Cause.AVAILABILITY
         return Cause.BLOCKED if self._waiting_epoch >= self.plan.epoch else Cause.RATE
 
@@ -536,9 +544,7 @@ class PlanningEngine:
             planner.demand.last_viewer_times_s[:] = now_s
         self._is_started = True
         self._update_events(now_s)
-        overlap_count = len(planner.network.overlaps)
-        remove_overlaps(planner.network.state, 0, now_s)
-        has_expired_overlaps = len(planner.network.overlaps) < overlap_count
+        has_released_overlaps = self._moves.release_overlaps(planner.network, now_s)
         planner.pin_relays(self._find_unreported_nodes())
         planner.floors.set_reported_floors(self._floor_kbps, self._temporary_rates.list_live_requests())
         if self.plan.epoch == 0:
@@ -548,20 +554,20 @@ class PlanningEngine:
         planner.serve_changed_demand()
         planner.descriptors.restore_declarations(is_retry_due=Cause.INTERVAL in causes)
         self._update_origins(causes, now_s)
-        if has_expired_overlaps or (Cause.DEMAND in causes and Cause.BLOCKED not in causes):
+        if has_released_overlaps or (Cause.DEMAND in causes and Cause.BLOCKED not in causes):
             planner.resolver.retry_congested_channels()
         elif Cause.DEMAND in causes and len(planner.resolver.find_congested_channels()):
             self._schedule.add_cause(Cause.DEMAND)  # The blocked viewers come first.
             self._review_refusals()
         if Cause.INTERVAL not in causes:  # These moves have no limit, so they are no part of a full plan.
-            self._is_headroom_stale |= self._evacuate_channels(now_s)
+            self._is_headroom_stale |= self._evacuate_channels()
             moved_count = planner.editor.moved_count
             planner.floors.displace_channels()
             self._is_headroom_stale |= planner.editor.moved_count > moved_count
             self._settle_surges(now_s)
         expired_pairs = self._unadmitted_pairs.pop_expired(now_s, len(planner.network.state.channels))
         is_overdue = any(planner.network.state.flags[pair] & ACTIVE for pair in expired_pairs)
-        if not planner.evacuation.is_handover_running():
+        if planner.evacuation.transfer is None:
             self._is_headroom_stale |= planner.reconciler.reconcile_routes(self._reported_routes, self.plan, is_overdue)
         for pairs, is_largest_added in ((self._new_blocked_pairs, False), (expired_pairs, True)):
             rows = np.array(pairs, np.intp).reshape(-1, 2)
@@ -571,17 +577,18 @@ class PlanningEngine:
         if planner.demand.viewer_edges.update_tables(self.plan, planner.demand.site_viewers, now_s):
             planner.update_heal_headroom()
 
-    def _evacuate_channels(self, now_s: float) -> bool:
-        network, evacuation, is_waiting = self._planner.network, self._planner.evacuation, self._is_raise_waiting
-        if evacuation.is_handover_running():  # The next handover takes what this one frees, before any headroom does.
-            release_reservations(network, self._acknowledgements, now_s, self._is_raise_waiting)
-        for channel in evacuation.list_cutover_channels():
-            channels, _, parents = self._reported_routes.list_differences(*network.state.parents.shape)
-            is_waiting |= channel in channels[parents == NO_NODE]
-            for source, limits_kbps in self._temporary_rates.list_live_requests().items():
-                targets = [target for target, limit_kbps in limits_kbps.items() if limit_kbps]
-                is_waiting |= source in network.state.parents[channel, targets]
-        return evacuation.move_channels(self._draining_nodes | self._retiring_edges, self._legacy_edges, is_waiting)
+    def _evacuate_channels(self) -> bool:
+        is_edge = self._planner.network.state.nodes["is_edge"]
+        nodes = self._draining_nodes | self._retiring_edges | self._directives.drained_nodes
+        edges = {node for node in nodes if node < len(is_edge) and is_edge[node]}
+        return self._planner.evacuation.move_channels(edges, self._moves, self._temporary_rates.list_live_requests())
+
+    def _is_evacuation_urgent(self) -> bool:
+        """Return whether a stopping process, or the frames of a transfer, wait for the next epoch."""
+        evacuation = self._planner.evacuation
+        return evacuation.transfer is not None or bool(
+            self._draining_nodes | self._retiring_edges and evacuation.is_running
+        )
 
     def _update_availability(self, now_s: float) -> None:
         planner, directives, is_stale = self._planner, self._directives, self._is_availability_stale
@@ -617,7 +624,7 @@ class PlanningEngine:
         router = self._planner.router
         if self._surge_s is not None and now_s >= self._surge_s:
             router.settle_surges()
-            self._surge_s = now_s + OVERLAP_DURATION_S
+            self._surge_s = now_s + _SURGE_ROUND_INTERVAL_S
             is_grown = self._planner.demand.pair_count > (1 + _RENEWAL_GROWTH_FRACTION) * self._renewed_pair_count
             self._surge_moved_count += self._planner.editor.moved_count
             is_moved = self._surge_moved_count > _RENEWAL_MOVED_FRACTION * self._planner.demand.pair_count
@@ -694,7 +701,7 @@ class PlanningEngine:
 
     def _create_result(self, causes: set[Cause], is_full: bool, is_renewing: bool) -> PlanResult | None:
         planner, old_plan, epoch = self._planner, self.plan, self.plan.epoch + 1
-        network, editor = planner.network, planner.editor
+        network, editor, transfer = planner.network, planner.editor, planner.evacuation.transfer
         state, topology = network.state, network.topology
         self._refill_s = release_reservations(network, self._acknowledgements, editor.now_s, self._is_raise_waiting)
         if self._is_raise_waiting:
@@ -736,7 +743,7 @@ class PlanningEngine:
             msgspec.structs.replace(
                 self._directives,
                 capacity_change=capacity_change,
-                cutover_channels=planner.evacuation.list_cutover_channels(),
+                transferred_channels=() if transfer is None else transfer.list_switching_channels(epoch),
                 are_events_early=planner.events.is_early,
             ),
             planner.encode_state(),

@@ -83,7 +83,7 @@ class LinkFloors:
         if editor.now_s < self._round_end_s:
             return
         if editor.now_s >= self._trunk_round_s and self.common_share == 0:
-            has_failed = not self._router.leave_full_trunks(self._rng, editor.now_s + _ROUND_DURATION_S)
+            has_failed = not self._router.leave_full_trunks(self._rng)
             self._trunk_round_s = editor.now_s + (_RETRY_INTERVAL_S if has_failed else _ROUND_DURATION_S)
         network.are_floors_held, kept_shares = True, self._compute_kept_shares()
         if not ((kept_shares < 1) & ~(self._is_unrelieved & (editor.now_s < self._retry_time_s))).any():
@@ -103,9 +103,9 @@ class LinkFloors:
             for edge in edges[:, None]:
                 is_moving[self._select_rest(network.find_channels_on(edge, trunks[:0]), node_shares[edge[0]])] = True
         hold_floors(network)
-        self._router.refine_relays(np.flatnonzero(is_moving & ~is_rerouted), overlap_expiry_s=self._round_end_s)
+        self._router.refine_relays(np.flatnonzero(is_moving & ~is_rerouted))
         for channels, trees in proposals:
-            editor.apply_trees(channels, trees, move_cost=0.0, overlap_expiry_s=self._round_end_s)
+            editor.apply_trees(channels, trees, move_cost=0.0)
         self._is_unrelieved = (kept_shares < 1) & (editor.moved_count == moved_count)
         network.are_floors_held |= editor.moved_count == moved_count
 

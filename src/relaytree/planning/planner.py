@@ -27,10 +27,10 @@ from relaytree.planning.failures.slow_links import SlowLinks
 from relaytree.planning.failures.standby import StandbyPlane
 from relaytree.planning.lanes.layout import LaneLayout
 from relaytree.planning.link_floors import LinkFloors
+from relaytree.planning.moves.evacuation import Evacuation
 from relaytree.planning.routing.branches import list_branches
 from relaytree.planning.routing.congestion import CongestionResolver
 from relaytree.planning.routing.descriptors import ChannelDescriptors, select_measured_descriptors
-from relaytree.planning.routing.evacuation import Evacuation
 from relaytree.planning.routing.reconciliation import Reconciler
 from relaytree.planning.routing.router import Router
 from relaytree.planning.routing.site_graph import SiteGraph
@@ -80,7 +80,7 @@ class Planner:
         self.events = EventCapacity(self.network, self.demand, self.editor, self.router, self._event_substitutes)
         self.drains = DrainedResources(self.network, self.graph, saved_plan, self._saved_state.interrupted_resources)
         self._evacuated = self.drains.evacuated  # Those that the backup routes avoid.
-        self.evacuation = Evacuation(self.network, self.graph, self.demand, self.editor)
+        self.evacuation = Evacuation(self.network, self.graph, self.editor, self.resolver.packer)
         self.reconciler = Reconciler(self.network, self.demand, self.editor, self.resolver, self.router)
         self.descriptors = ChannelDescriptors(self.network, self.demand, self.editor, self.router, descriptors)
         retained_nodes = self._saved_state.retained_nodes

@@ -1,12 +1,16 @@
 """A relay stops on trunks that cannot hold one more copy of a channel. The planner and the nodes run together."""
 
-import pytest
+import math
+
 from msgspec.structs import replace
 
-from relaytree.node.process import DRAIN_TIMEOUT_S
+from relaytree.model.directives import Directives
+from relaytree.planning.engine import PlanningEngine
 from tests.support.forwarding.cluster import SimulatedCluster
 from tests.support.forwarding.convergence import is_served, start_cluster
 from tests.support.planning import create_channel, create_topology, create_trunk
+
+DRAIN_TIMEOUT_S = 10.0
 
 
 def start_full_chain(
@@ -39,11 +43,11 @@ def check_lossless_stop(cluster: SimulatedCluster, relay: int) -> None:
     assert not any(sink.gaps or sink.refusal for sink in streams)
 
 
-def test_replay_of_a_cutover_completes_with_little_spare() -> None:
+def test_backlog_of_a_transfer_completes_with_little_spare() -> None:
     check_lossless_stop(*start_full_chain(12, 3000, 10, 4, 37.6, seed=30))
 
 
-def test_channels_that_share_burst_headroom_take_their_cutover_together() -> None:
+def test_channels_that_share_burst_headroom_take_their_transfer_together() -> None:
     check_lossless_stop(*start_full_chain(20, 3000, 10, 4, 61.33, seed=44))
 
 
@@ -51,12 +55,29 @@ def test_many_small_channels_leave_within_the_timeout() -> None:
     check_lossless_stop(*start_full_chain(78, 200, 1, 3, 16.8, seed=1))
 
 
-@pytest.mark.xfail(reason="J4", strict=True)
-def test_loss_of_the_leader_during_a_cutover_ends_no_stream() -> None:
+def test_drain_relieves_a_relay_behind_a_full_trunk() -> None:
+    cluster, relay = start_full_chain(6, 3000, 10, 2, 19.5, seed=1)
+    cluster.network.processes[relay].core.state.is_draining = False
+    cluster.change_engine(PlanningEngine.set_directives, Directives(drained_nodes=frozenset([relay])))
+    check_lossless_stop(cluster, relay)
+
+
+def test_new_leader_completes_the_transfer_of_a_large_channel() -> None:
+    cluster, relay = start_full_chain(6, 3000, 10, 2, 19.5, seed=1)
+    while not cluster.engine.plan.directives.transferred_channels:
+        cluster.network.run_for(0.01)
+    cluster.is_planner_running = False
+    cluster.network.run_for(0.8)
+    cluster.is_planner_running, cluster._planning_time_s = True, math.inf
+    cluster.replace_leader()
+    check_lossless_stop(cluster, relay)
+
+
+def test_loss_of_the_leader_during_a_transfer_ends_no_stream() -> None:
     cluster, _ = start_full_chain(24, 200, 1, 2, 5.23, seed=1)
     streams = [sinks[-1] for sinks in cluster.sinks.values()]
     deadline_s = cluster.network.now_s + DRAIN_TIMEOUT_S
-    while not cluster.engine.plan.directives.cutover_channels and cluster.network.now_s < deadline_s:
+    while not cluster.engine.plan.directives.transferred_channels and cluster.network.now_s < deadline_s:
         cluster.network.run_for(0.01)
     cluster.is_planner_running = False
     cluster.network.run_for(3)

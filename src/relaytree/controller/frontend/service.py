@@ -116,7 +116,6 @@ class Frontend:
                 if isinstance(message, SequencedReport) and not hello.reports_publishers:
                     state = message.state
                     state.omits_publishers = connection.peer.role == "origin" and not state.published_channels
-                    state.ignores_cutovers = connection.peer.role == "edge"
                 elif isinstance(message, SequencedReport):
                     message.state.supports_closed_channels = connection.peer.role == "origin"
                 self._handle_node_message(session, message)

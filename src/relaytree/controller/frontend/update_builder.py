@@ -116,7 +116,7 @@ class UpdateBuilder:
             credentials=plan.directives.credentials,
             origin_start=plan.origin_starts.get(node),
             is_drained=node in plan.directives.drained_nodes,
-            cutover_channels=plan.directives.cutover_channels,
+            transferred_channels=plan.directives.transferred_channels,
             event_channels=changes.event_channels,
             event_targets=self._event_targets.get_targets(node),
             is_topology_changing=plan.directives.capacity_change is not None,

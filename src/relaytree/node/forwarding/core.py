@@ -447,7 +447,6 @@ class ForwardingCore:
         node = self.state
         channel.leave_hot_path()
         node.channel_deadlines_s.pop(channel, None)
-        was_off_primary = channel in node.off_primary_channels
         node.off_primary_channels.pop(channel, None)
         if channel.is_origin:
             channel.buffer.take_new_holes()
@@ -476,13 +475,11 @@ class ForwardingCore:
         if active is not None:
             self._shedder.record_upstream(active)
             is_detoured = active.link.source != channel.parents[0]
-            if is_detoured and not channel.is_detoured and channel.candidate is None:
-                node.report_callback()
+            if is_detoured != channel.is_detoured and channel.candidate is None:
+                node.report_callback()  # The end of a detour acknowledges a move.
             channel.is_detoured = is_detoured
         if channel.is_detoured or not channel.is_healthy:
             node.off_primary_channels[channel] = None
-        elif was_off_primary and channel.index in node.plan.cutover_channels:
-            node.report_callback()  # The next cutover waits for this one.
         self._notify_watcher(channel)
         self._report_slow_join(channel, now_s)
         is_settled = not (channel.is_frozen or channel.waiting_downstreams or channel.stale_times_us)
@@ -534,6 +531,8 @@ class ForwardingCore:
     def _release_channel(self, channel: Channel) -> None:
         for upstream in channel.get_upstreams():
             self._upstreams.close_upstream(upstream)
+        if channel.is_detoured:
+            self.state.report_callback()
         del self.state.channels[channel.index]
         channel.buffer.release_slot()
 

@@ -10,7 +10,7 @@ from relaytree.model.sizing import Load, compute_channel_load
 from relaytree.node.forwarding import clock_notices, frames
 from relaytree.node.forwarding.origin import Origin
 from relaytree.node.forwarding.parent_selection import find_fallback_parents
-from relaytree.node.forwarding.state import Channel, Downstream, NodeState, OutgoingLink, Phase
+from relaytree.node.forwarding.state import Channel, Downstream, NodeState, OutgoingLink, Overdraft, Phase
 from relaytree.node.forwarding.upstream import MAX_HOP_COUNT, UpstreamManager
 from relaytree.node.links.wire import (
     ChildMessage,
@@ -31,7 +31,7 @@ from relaytree.node.links.wire import (
 )
 from relaytree.node.recovery import admission_probes, missing_frames, paced_subscriptions, replays
 from relaytree.node.recovery.expiry_history import encode_history
-from relaytree.node.recovery.ranges import OPEN_END, decode_range
+from relaytree.node.recovery.ranges import decode_range
 from relaytree.node.timing import (
     AVOIDANCE_DURATION_S,
     CHECK_INTERVAL_S,
@@ -47,8 +47,6 @@ DELAY_DECREASE_THRESHOLD_MS = 0.005
 DELAY_INCREASE_THRESHOLD_MS = 2.0
 # A repair displaces another only with this many times its viewers. Counts are incomplete while requests still arrive.
 DISPLACEMENT_FACTOR = 2
-# A cutover that has missed more video, as with a takeover during its pause, continues as a catch-up.
-MAX_CUTOVER_REPLAY_S = 2 * SUSPICION_TIMEOUT_S
 
 
 class DownstreamManager:
@@ -124,6 +122,7 @@ class DownstreamManager:
             replays.cancel_requests(downstream)
         else:
             del channel.waiting_downstreams[link.target]
+        link.overdrafts.pop(channel.index, None)
         link.load = admission.add_load(link.load, downstream.load, -1) if link.downstreams else admission.NO_LOAD
         self._update_rate(link)
         self._node.mark_changed(channel)
@@ -148,6 +147,8 @@ class DownstreamManager:
                 fields = channel.watermark, channel.buffer.last_sequence, delay_ms, channel.buffer.keyframe_sequence
                 if downstream.paced_queue is not None and (sequence := downstream.paced_queue.find_first_sequence()):
                     fields = 0, sequence - 1, delay_ms, None  # The frames that the notice overtakes are not missing.
+                if (overdraft := downstream.link.overdrafts.get(channel.index)) is not None and overdraft.messages:
+                    fields = channel.watermark, 0, delay_ms, None
                 now_s, age_ms = self._node.clock(), None
                 if channel.slowdown_deadline_s < math.inf:
                     age_ms = int(1000 * min(now_s - channel.slowdown_start_s, RECOVERY_BOUND_S))
@@ -221,7 +222,9 @@ class DownstreamManager:
         follows_shed_repair = isinstance(request, Subscribe) and request.follows_shed_repair
         may_use_spare = follows_shed_repair or node.plan.is_event_branch(request.channel, link.target)
         limit_kind = RequestKind.REPAIR if may_use_spare else kind
-        if (refusal := self._check_capacity(link, total_load, limit_kind)) is not None:
+        if kind is RequestKind.MOVE and request.channel in node.plan.transferred_channels and link.row.limit_kbps:
+            link.overdrafts[request.channel] = Overdraft()
+        elif (refusal := self._check_capacity(link, total_load, limit_kind)) is not None:
             self._send_refusal(link, request.channel, request.subscription_id, refusal)
             return None
         channel = node.get_or_create_channel(request.channel)
@@ -383,8 +386,6 @@ class DownstreamManager:
         channel.queues.append(downstream.queue)
         state, buffer = frames.create_keepalive(channel), channel.buffer
         keyframe_sequence = buffer.keyframe_sequence
-        if channel.index in node.plan.cutover_channels and (sequence := self._find_long_replay_start(downstream)):
-            downstream.next_sequence, downstream.has_takeover = downstream.next_sequence or sequence, True
         if downstream.next_sequence and _can_continue(downstream):
             state.last_sequence, keyframe_sequence = downstream.next_sequence - 1, None
         backlog = [buffer[sequence] for sequence in range(state.last_sequence + 1, buffer.last_sequence + 1)]
@@ -402,16 +403,6 @@ class DownstreamManager:
         if downstream.requested_ranges:
             replays.serve_requests(node, downstream)
             replays.announce_origin_times(node, downstream, replays.collect_resume_starts(downstream))
-
-    def _find_long_replay_start(self, downstream: Downstream) -> int | None:
-        """Return the first frame that a repair has missed, if it has missed over `MAX_CUTOVER_REPLAY_S` of video."""
-        channel, ranges = downstream.channel, downstream.requested_ranges
-        max_frame_count = MAX_CUTOVER_REPLAY_S * self._node.plan.directory.channels[channel.index].fps
-        for each in ranges:
-            is_long = channel.buffer.last_sequence - each.first_sequence >= max_frame_count
-            if is_long and each.purpose is Purpose.LIVE and each.last_sequence == OPEN_END:
-                return each.first_sequence
-        return None
 
     def _compute_slack_ms(self, downstream: Downstream) -> float:
         bound_ms = self._node.plan.directory.channels[downstream.channel.index].delay_bound_ms

@@ -109,8 +109,10 @@ def _check_progress(upstream: Upstream, old: Upstream, now_s: float) -> bool:
 
 
 def _is_urgent(node: NodeState, upstream: Upstream, now_s: float) -> bool:
-    """Return whether the old path is impaired, so that waiting for evidence of the new one protects no stream."""
+    """Return whether the old path is impaired, or the new one gets its rate only when the old one has ended."""
     channel = upstream.channel
+    if channel.index in node.plan.transferred_channels:
+        return True
     is_late = check_path_delay(node, channel, channel.excess_delay_ms) is not None
     return is_late or channel.is_path_slow(now_s) or is_frame_missing(channel, OPEN_END)
 

@@ -161,6 +161,14 @@ class IncomingLink:
         self.bottleneck = BottleneckDetector()
 
 
+@dataclass(slots=True)
+class Overdraft:
+    """A subscription that its link's limit does not cover yet. See `overdrafts`."""
+
+    messages: list[Buffer] = field(default_factory=list)
+    notified_watermark: int = 0
+
+
 @dataclass(slots=True, eq=False)
 class OutgoingLink:
     target: int
@@ -178,6 +186,7 @@ class OutgoingLink:
     heartbeat_time_s: float = 0.0  # The first write after this time includes a heartbeat.
     replaying_downstreams: dict["Downstream", None] = field(default_factory=dict)
     deferred_frames: DeferredFrames = field(default_factory=DeferredFrames)
+    overdrafts: dict[int, Overdraft] = field(default_factory=dict)  # By channel.
     backlog_state: list[float] = field(default_factory=lambda: [0.0] * BACKLOG_STATE_SIZE)
     late_check_count: int = 0  # Consecutive checks with a backlog above the planned queue delay.
     lag_report: LagReport | None = None
@@ -335,6 +344,8 @@ class Downstream:
     @property
     def output_queue(self) -> list[Buffer]:
         """Receives them after `paced_queue`."""
+        if (overdraft := self.link.overdrafts.get(self.channel.index)) is not None:
+            return overdraft.messages
         deferral = self.link.deferred_frames.deferrals.get(self.channel.index)
         return self.link.shaper.queue if deferral is None else deferral.queue
 

@@ -242,14 +242,6 @@ class UpstreamManager:
 
     def set_parents(self, channel: Channel, parents: tuple[int, int]) -> None:
         """Adopt the route of an epoch."""
-        active, plan = channel.active, self._node.plan
-        if (
-            active
-            and channel.index in plan.cutover_channels
-            and parents[0] not in (channel.parents[0], active.link.source)
-        ):
-            # The new route requires the capacity of the old one. A repair then replays the frames in between.
-            self.fail_upstream(active, Refusal("unreachable", f"{plan.name} is changing its parent"))
         candidate, loss_time_s = channel.candidate, channel.loss_time_s
         # A repair that is still pending yields to a new primary parent, whose path is shorter.
         is_overdue = loss_time_s is not None and self._node.clock() >= loss_time_s + timing.MAX_RETRY_DELAY_S
@@ -337,7 +329,7 @@ class UpstreamManager:
         channel.tried_parents.clear()
         channel.retry_time_s, channel.retry_count = 0.0, 0
         if channel.is_healthy and channel.move_parent == channel.parents[0]:  # Epochs may be a few ms apart.
-            channel.retry_time_s = channel.move_time_s + 2 * timing.MIN_RETRY_DELAY_S
+            channel.retry_time_s = channel.move_time_s + timing.MIN_RETRY_DELAY_S
         self._node.mark_changed(channel)
 
     def update_upstreams(self, channel: Channel, now_s: float) -> PathState:

@@ -14,7 +14,7 @@ from relaytree.node.links.wire import (
     Ping,
     decode_child_message,
 )
-from relaytree.node.recovery import paced_subscriptions, rate_requests, replays
+from relaytree.node.recovery import overdrafts, paced_subscriptions, rate_requests, replays
 from relaytree.node.timing import CHILD_TIMEOUT_S, SUSPICION_TIMEOUT_S, UNPLANNED_CHILD_TIMEOUT_S
 
 # Less than a suspicion, a verdict and a release take together.
@@ -126,6 +126,8 @@ class OutgoingLinkManager:
             shaper = link.shaper
             if link.paced_queues:
                 delay_s = min(delay_s, paced_subscriptions.release_messages(self._node, link, now_s))
+            if link.overdrafts:
+                delay_s = min(delay_s, overdrafts.release_messages(self._node, link, now_s))
             if link.deferred_frames.deferrals or link.deferred_frames.size_bytes:
                 delay_s = min(delay_s, replays.release_live_frames(self._node, link, now_s))
             if shaper.queue or shaper.has_backlog:

@@ -303,8 +303,6 @@ class Shaper:
         reserve_bytes = self._limit_reserve_bytes(self._live_burst_bytes)
         if entry.priority is not Purpose.LIVE:
             return reserve_bytes
-        if entry.is_cutover:
-            return 0.0
         keyframe_bytes = min(reserve_bytes, self._typical_burst_bytes) - self.replay_queue.missed_keyframe_bytes
         repaid_bytes = max(0.0, rate - self._live_rate) * (entry.deadline_s + RESPONSE_MARGIN_S - now_s)
         return max(keyframe_bytes - repaid_bytes, 0.0)

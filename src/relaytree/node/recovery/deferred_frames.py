@@ -2,7 +2,6 @@
 
 A viewer needs frames in order, so a live frame is of no use before the missed ones. The other channels of the link do
 not wait. The permitted wait falls to 0 at the repair's deadline, so a stream is live then even if frames are lost.
-After a cutover, which is no fault, they wait until that deadline.
 """
 
 import heapq
@@ -23,8 +22,6 @@ class Deferral:
     """Of one subscription."""
 
     deadline_s: float
-    # No fault requires the stream to be live soon, so the missed frames get the whole rate of their channel.
-    is_cutover: bool = False
     queue: list[Buffer] = field(default_factory=list)  # Replaces `Shaper.queue`.
     release_time_s: float = 0.0  # Of its latest message.
     is_cancelled: bool = False
@@ -42,7 +39,7 @@ class DeferredFrames:
         heap, share = self._heap, min(shaper.compute_spare_share(), _MAX_SPARE_SHARE)
         for deferral in self.deferrals.values():
             if deferral.queue:
-                wait_s = math.inf if deferral.is_cutover else share * (deferral.deadline_s - now_s)
+                wait_s = share * (deferral.deadline_s - now_s)
                 time_s = min(now_s + wait_s, deferral.deadline_s)
                 deferral.release_time_s = max(deferral.release_time_s, time_s)
                 for message in deferral.queue:

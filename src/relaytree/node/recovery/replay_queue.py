@@ -22,7 +22,6 @@ class QueuedFrame:
     deadline_s: float = field(compare=False)
     sent_size: int = field(compare=False)  # Of the payload.
     is_sent: bool = field(default=False, compare=False)
-    is_cutover: bool = field(default=False, compare=False)  # See `Deferral.is_cutover`.
 
 
 class ReplayQueue:

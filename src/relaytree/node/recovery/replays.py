@@ -181,7 +181,6 @@ def _queue_frame(
         entry.frame, sent_size = None, entry.sent_size
     fps = node.plan.directory.channels[downstream.channel.index].fps
     entry = shaper.replay_queue.add_frame(frame, frame_range, fps, sent_size, _check_staleness(downstream, frame_range))
-    entry.is_cutover = downstream.channel.index in node.plan.cutover_channels
     downstream.queued_frames[sequence] = entry
     shaper.has_backlog, deferrals = True, downstream.link.deferred_frames.deferrals
     # Long after a join or a move, only the repair of one grandchild requests earlier frames. The others must not wait.
@@ -191,9 +190,9 @@ def _queue_frame(
     if entry.priority is Purpose.LIVE and is_child_waiting and downstream.channel.index not in deferrals:
         excess_delay_s = max(0.0, downstream.notified_delay_ms / 1000 - _SHORT_PATH_DELAY_S)
         deadline_s = frame_range.deadline_s - _DEFERRAL_REDUCTION_FACTOR * excess_delay_s
-        if not entry.is_cutover and downstream.kind is not RequestKind.MOVE:
+        if downstream.kind is not RequestKind.MOVE:
             # The child's timeout omits the delay of the detection and of each hop's request. The frame count does not.
             outage_age_s = (downstream.channel.buffer.last_sequence + 1 - frame_range.first_sequence) / fps
             deadline_s = min(deadline_s, node.clock() + REPAIR_DURATION_S - outage_age_s)
-        deferrals[downstream.channel.index] = Deferral(deadline_s, entry.is_cutover)
+        deferrals[downstream.channel.index] = Deferral(deadline_s)
         update_queues(node, downstream.channel)

@@ -32,8 +32,6 @@ _MAX_REROUTED_COUNT = 2  # Per resource and round.
 _MAX_NEGOTIATED_CHANNEL_COUNT, _MAX_RELIEVED_CHANNEL_COUNT = 4000, 40
 # The time for one channel grows with the number of trunks, so their product has a limit too.
 _MAX_NEGOTIATED_TRUNK_COUNT = 1_000_000
-# The moves that free capacity for a waiting viewer must end well before the viewer's timeout.
-_RELIEF_OVERLAP_DURATION_S = 0.4
 _DETOUR_SLACK_FRACTION = 0.1
 _SEED = 1
 
@@ -42,7 +40,7 @@ class CongestionResolver:
     def __init__(self, network: Network, graph: SiteGraph, demand: Demand, editor: TreeEditor) -> None:
         self._network, self._graph, self._demand, self._editor = network, graph, demand, editor
         self._rng = np.random.default_rng(_SEED)
-        self._packer = Packer(network, graph, demand, editor, np.random.default_rng(_SEED))
+        self.packer = Packer(network, graph, demand, editor, np.random.default_rng(_SEED))
 
     @property
     def pair_count(self) -> int:
@@ -71,7 +69,7 @@ class CongestionResolver:
         if len(channels):
             channels = self.find_congested_channels(channels[self._network.state.channels["is_live"][channels]])
         if len(channels):
-            self._packer.extend_trees(channels[:_MAX_RELIEVED_CHANNEL_COUNT])
+            self.packer.extend_trees(channels[:_MAX_RELIEVED_CHANNEL_COUNT])
 
     def find_congested_channels(self, channels: NDArray[Any] | None = None) -> NDArray[Any]:
         """Return those of `channels`, by default all, with an unserved edge that has a path within the bound."""
@@ -84,7 +82,7 @@ class CongestionResolver:
 
     def retry_congested_channels(self) -> None:
         """Give capacity that has become free to some unserved edges, those with the most viewers per kbit/s first."""
-        self._packer.advance_migration(self._editor.now_s + _RELIEF_OVERLAP_DURATION_S)
+        self.packer.advance_migration()
         channels = self._demand.sort_by_value(self.find_congested_channels())
         rows = np.sort(self._rng.permutation(len(channels))[:_MAX_RELIEVED_CHANNEL_COUNT])
         self.route_around_full_resources(channels[rows])
@@ -124,26 +122,25 @@ class CongestionResolver:
         for channel in touched_channels:
             self._reroute_channel(channel, _OPTIMISTIC, start_count=2)
         self.route_around_full_resources(np.array(sorted(touched_channels), np.intp))
-        self._packer.extend_trees(self._demand.sort_by_value(self.find_congested_channels()))
+        self.packer.extend_trees(self._demand.sort_by_value(self.find_congested_channels()))
         if len(channels := self._demand.sort_by_value(self.find_congested_channels())):
-            self._packer.pack_channels(channels)
+            self.packer.pack_channels(channels)
 
     def migrate_channels(self) -> bool:
         """Start a migration to routes that serve more edges, and return whether any branch moved."""
         channels, moved_count = self._demand.sort_by_value(self.find_congested_channels()), self._editor.moved_count
         if len(channels):
-            self._packer.start_migration(channels, self._editor.now_s + _RELIEF_OVERLAP_DURATION_S)
+            self.packer.start_migration(channels)
         return self._editor.moved_count > moved_count
 
     def relieve_congestion(self) -> bool:
         """Move live channels off the resources that unserved edges require, and return whether any branch moved.
 
-        The capacity becomes free when the moves' overlap expires.
+        The capacity becomes free when the nodes acknowledge the moves.
         """
         channels, moved_count = self._demand.sort_by_value(self.find_congested_channels()), self._editor.moved_count
         if len(channels) == 0:
             return False
-        expiry_s = self._editor.now_s + _RELIEF_OVERLAP_DURATION_S
         if self.migrate_channels():
             return True
         rerouted = self._select_rerouted_channels(
@@ -151,7 +148,7 @@ class CongestionResolver:
         )
         required_count = len(channels)
         for channel in rerouted[:_MAX_RELIEVED_CHANNEL_COUNT]:
-            result = self._reroute_channel(channel, _OPTIMISTIC, start_count=1, overlap_expiry_s=expiry_s)
+            result = self._reroute_channel(channel, _OPTIMISTIC, start_count=1)
             required_count -= (result["moved_count"] > 0) / _MAX_REROUTED_COUNT
             if required_count <= 0:
                 break

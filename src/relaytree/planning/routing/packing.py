@@ -60,7 +60,8 @@ class Packer:
         self._pending_routes: dict[int, _Routes] = {}  # By channel: the rest of the current migration.
         self._searched_channels: NDArray[np.intp] = np.empty(0, np.intp)  # Those that it may move.
         self._was_drained = self._find_drained_resources()  # When that migration was planned.
-        self._remaining_search_count, self._overlap_expiry_s = 0, -np.inf  # The time is that of its latest moves.
+        self._remaining_search_count = 0
+        self._moved_channels: list[int] = []  # Of the migration's latest round.
         self._step_count = 0  # Of all searches and moves.
 
     def extend_trees(self, channels: NDArray[Any]) -> None:
@@ -109,26 +110,26 @@ class Packer:
         if count_unserved_viewers(network, channels) >= old_count:
             network.restore_snapshot(snapshot)
 
-    def start_migration(self, congested_channels: NDArray[Any], overlap_expiry_s: float) -> None:
+    def start_migration(self, congested_channels: NDArray[Any]) -> None:
         """Search for routes that also serve the unserved edges, and move the first live channels to them."""
         self._pending_routes, self._remaining_search_count = {}, _MAX_SEARCHES_PER_MIGRATION
         self._searched_channels = self._select_channels(congested_channels)
-        self.advance_migration(overlap_expiry_s)
+        self.advance_migration()
 
-    def advance_migration(self, overlap_expiry_s: float) -> None:
+    def advance_migration(self) -> None:
         """Move the branches that fit beside their old ones. If none does after the last moves ended, search again."""
         if not np.array_equal(self._was_drained, self._find_drained_resources()):
             self._pending_routes = {}
-        self._move_channels(overlap_expiry_s)
-        if self._remaining_search_count > 0 and self._editor.now_s >= self._overlap_expiry_s:
+        self._move_channels()
+        if self._remaining_search_count > 0 and not self.is_round_running():
             self._search_pending_routes()
             self._remaining_search_count = self._remaining_search_count - 1 if self._pending_routes else 0
-            self._move_channels(overlap_expiry_s)
+            self._move_channels()
         has_unserved_pair = self._network.state.channels["unserved_count"][self._searched_channels].any()
-        if has_unserved_pair and self._editor.now_s >= self._overlap_expiry_s:
+        if has_unserved_pair and not self.is_round_running():
             self._pending_routes = self._merge_trunk_branches(self._searched_channels)
-            self._move_channels(overlap_expiry_s)
-        if self._editor.now_s >= self._overlap_expiry_s:
+            self._move_channels()
+        if not self.is_round_running():
             self._pending_routes = {}
 
     def search_fitting_routes(self, capacities_kbps: NDArray[np.float64]) -> None:
@@ -221,7 +222,7 @@ class Packer:
         old_counts, moved_count = (editor.moved_count, editor.moved_trunk_count), -1
         while moved_count < editor.moved_count:
             moved_count = editor.moved_count
-            routes = {channel: row for channel, row in routes.items() if not self.move_channel(channel, row, 0.0)}
+            routes = {channel: row for channel, row in routes.items() if not self.move_channel(channel, row)}
             remove_overlaps(network.state, first_overlap, np.inf)
             served_counts.append(self._count_served_pairs())
         editor.moved_count, editor.moved_trunk_count = old_counts
@@ -241,18 +242,21 @@ class Packer:
             rates_kbps[index] = min(rate_kbps, resources["capacity_kbps"][index])
         return rates_kbps
 
-    def _move_channels(self, overlap_expiry_s: float) -> None:
-        moved_count = self._editor.moved_count
-        for channel, routes in list(self._pending_routes.items()):
-            if self.move_channel(channel, routes, overlap_expiry_s):
+    def is_round_running(self) -> bool:
+        return bool(self._network.find_moving_channels()[self._moved_channels].any())
+
+    def _move_channels(self) -> None:
+        moved_count, channels = self._editor.moved_count, list(self._pending_routes)
+        for channel in channels:
+            if self.move_channel(channel, self._pending_routes[channel]):
                 del self._pending_routes[channel]
         if self._editor.moved_count > moved_count:
-            self._overlap_expiry_s = overlap_expiry_s
+            self._moved_channels = channels
 
-    def move_channel(self, channel: int, routes: _Routes, overlap_expiry_s: float) -> bool:
+    def move_channel(self, channel: int, routes: _Routes) -> bool:
         """Move a live channel at once, or else path by path, and return whether all of `routes` are now active."""
         network, sites = self._network, self._network.state.nodes["site"]
-        self._apply_routes(channel, routes, overlap_expiry_s)
+        self._apply_routes(channel, routes)
         for node in np.flatnonzero((network.copy_active_routes(channel) != routes) & (routes != NO_NODE)):
             mixed_routes = network.copy_active_routes(channel)
             if mixed_routes[node] in (NO_NODE, routes[node]):
@@ -261,13 +265,13 @@ class Packer:
                 mixed_routes[node] = routes[node]
                 node = routes[node]
             if _has_one_source_per_site(mixed_routes, sites):
-                self._apply_routes(channel, mixed_routes, overlap_expiry_s)
+                self._apply_routes(channel, mixed_routes)
         return np.array_equal(network.copy_active_routes(channel), routes)
 
-    def _apply_routes(self, channel: int, routes: _Routes, overlap_expiry_s: float) -> None:
+    def _apply_routes(self, channel: int, routes: _Routes) -> None:
         """Replace the tree of a live channel, unless that or its overlap with the old tree would lose a viewer."""
         network, options, channels = self._network, np.zeros(1, OPTIONS_DTYPE), np.array([channel], np.int32)
-        options["mask"], options["has_node_routes"], options["overlap_expiry_s"] = REQUESTED, True, overlap_expiry_s
+        options["mask"], options["has_node_routes"] = REQUESTED, True
         options["max_moved_count"] = options["max_moved_trunk_count"] = len(routes)
         network.reserve_rows(ROWS_PER_NODE * len(routes))
         rows = routes[None].astype(np.int32)

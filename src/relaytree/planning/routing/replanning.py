@@ -56,7 +56,6 @@ OPTIONS_DTYPE = np.dtype(
             "f8",
         ),  # The share of a single channel's burst headroom that placement expects a branch to need.
         ("departure_probability", "f8"),  # That one viewer leaves before its edge can be replaced as the relay.
-        ("overlap_expiry_s", "f8"),
         ("max_moved_count", "i8"),
         ("max_moved_trunk_count", "i8"),
         ("moved_count", "i8"),
@@ -119,7 +118,7 @@ def _overlap_moved_branches(state: State, channel_index: int, old_count: int, op
         options.moved_trunk_count += not is_local
         while work[node].was_active and not work[node].is_member and work[node].old_delay_ms < math.inf:
             work[node].is_member = True
-            add_overlap(state, channel_index, work[node].old_parent, node, options.overlap_expiry_s)
+            add_overlap(state, channel_index, work[node].old_parent, node, math.inf)
             node = work[node].old_parent
             if work[node].stamp == stamp:
                 break

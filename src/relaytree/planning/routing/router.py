@@ -125,7 +125,7 @@ class Router:
             batch, self._compute_move_cost(_SURGE_MOVE_THRESHOLD), min(self._graph.start_count, 1)
         )
 
-    def leave_full_trunks(self, rng: np.random.Generator, overlap_expiry_s: float) -> bool:
+    def leave_full_trunks(self, rng: np.random.Generator) -> bool:
         """Move some variable streams off the trunks that lack capacity for their growth. Return False if none can."""
         network, editor, graph, trunks = self._network, self._editor, self._graph, self._network.trunks
         records, moved_count = network.state.channels, editor.moved_count
@@ -150,7 +150,7 @@ class Router:
         is_moved = (is_changed & np.append(excess_kbps > 0, False)[batch.trees]).any(axis=1)
         is_moved &= ~(is_changed & np.append(is_full | graph.is_avoided, False)[trees]).any(axis=1)
         is_moved &= ~(is_changed & np.append(lacks_spare, False)[batch.trees]).any(axis=1)
-        editor.apply_trees(batch.channels[is_moved], trees[is_moved], overlap_expiry_s=overlap_expiry_s)
+        editor.apply_trees(batch.channels[is_moved], trees[is_moved])
         return editor.moved_count > moved_count
 
     def _reject_moves_to_full_trunks(self, batch: Batch, trees: Tree) -> None:

@@ -34,8 +34,7 @@ from relaytree.planning.tables.state import (
     Records,
 )
 
-# A moved branch keeps its old link's limit for this long. Its reservation stays until the sender has closed it.
-OVERLAP_DURATION_S = 1.5
+_WIDENING_DURATION_S = 1.5
 _MAX_WIDENED_UTILIZATION = 0.9
 # Trees of one batch see the same utilization, so a batch is a small share of the channels.
 _MIN_BATCH_SIZE, _MAX_BATCH_SIZE, _MIN_BATCH_COUNT = 8, 512, 12
@@ -144,7 +143,6 @@ class TreeEditor:
             "move_cost": math.inf,
             "burst_share": 1.0,
             "departure_probability": -math.expm1(-_RELAY_LIFETIME_S / self.session_duration_s),
-            "overlap_expiry_s": self.now_s + OVERLAP_DURATION_S,
             "max_moved_count": _NO_LIMIT,
             "max_moved_trunk_count": _NO_LIMIT,
             "mask": REQUESTED,
@@ -203,5 +201,5 @@ class TreeEditor:
             largest_channels = np.full_like(channels, state.channels["rate_kbps"].argmax())
             added_channels = largest_channels if is_largest_added else channels
             self._network.reserve_overlaps(int(state.channels["branch_count"][channels].sum()))
-            arguments = channels.astype(np.int32), added_channels.astype(np.int32), self.now_s + OVERLAP_DURATION_S
+            arguments = channels.astype(np.int32), added_channels.astype(np.int32), self.now_s + _WIDENING_DURATION_S
             widen_paths(self._network.state, *arguments, _MAX_WIDENED_UTILIZATION)

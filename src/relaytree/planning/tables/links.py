@@ -153,6 +153,7 @@ def add_overlap(state: State, channel_index: int, source: int, target: int, expi
     state.counters[OVERLAP_COUNT] += 1
     overlap.rate_kbps, overlap.burst_power, overlap.variance = channel.rate_kbps, channel.burst_power, channel.variance
     overlap.expiry_s, overlap.link, overlap.channel = expiry_s, state.link_indexes[source, target], channel_index
+    overlap.epoch = 0
     change_load(state, overlap.link, overlap, 1)
 
 

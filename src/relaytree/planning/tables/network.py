@@ -190,6 +190,11 @@ class Network:
         is_active = self.state.flags[channels, : len(self.state.nodes)] & ACTIVE
         return np.where(is_active, self.state.parents[channels], NO_NODE)
 
+    def find_moving_channels(self) -> NDArray[np.bool_]:
+        """Return whether each channel has a move that the nodes have not acknowledged."""
+        is_move = (self.overlaps["epoch"] > 0) | (self.overlaps["expiry_s"] == np.inf)
+        return np.bincount(self.overlaps["channel"][is_move], minlength=len(self.state.channels)) > 0
+
     def create_snapshot(self, channels: NDArray[Any]) -> Snapshot:
         """Return copies of the rows of `state` that a change of the routes of `channels` can modify."""
         rows = dict.fromkeys(_LOAD_TABLES, slice(None)) | dict.fromkeys(_CHANNEL_TABLES, channels)

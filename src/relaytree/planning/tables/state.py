@@ -172,8 +172,9 @@ CHANNEL_DTYPE = create_dtype(
     is_live="?",  # An epoch has carried its branches, so moving one requires overlap.
     is_changed="?",  # Its routes may differ from the last epoch's.
 )
-# The old branch of a move, which stays in its link's load until the move is complete.
-OVERLAP_DTYPE = create_dtype(expiry_s="f8", **_LOAD_COLUMNS, link="i4", channel="i4")
+# The old branch of a move, which stays in its link's load until the move is complete; see `moves.overlaps`.
+# Until a move has its `epoch`, `expiry_s` is infinite. A row that keeps `epoch` 0 is headroom for a blocked join.
+OVERLAP_DTYPE = create_dtype(expiry_s="f8", epoch="i8", **_LOAD_COLUMNS, link="i4", channel="i4")
 # The undo log of one channel's change: the queue delay that a link had before.
 QUEUE_CHANGE_DTYPE = create_dtype(link="i4", queue_delay_ms="f4")
 # Scratch space by node. `stamp` equals the STAMP counter if the current traversal has visited the node.

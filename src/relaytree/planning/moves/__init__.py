@@ -1,0 +1,1 @@
+"""Moves of running channels: their acknowledgement, transfers across full resources, and evacuation."""
