@@ -1,15 +1,14 @@
 """A drain moves channels to connections that have been idle, and so are in TCP's slow start."""
 
 import asyncio
-from collections import Counter
 
 from tests.support.kernel_tcp.cluster import start_kernel_tcp_cluster
 from tests.support.recorded_load import create_topology
 
 
 async def test_drain_onto_idle_connections_makes_no_stream_late(tmp_path) -> None:
-    trunks = [("cloud", "a", 40, 0.5), ("a", "b", 40, 0.5), ("b", "c", 40, 0.5)]
-    topology = create_topology({"a": 3, "b": 1, "c": 1}, trunks, channel_count=8, bitrate_kbps=5000)
+    trunks = [("cloud", "a", 40, 0.1), ("a", "c", 40, 0.1), ("cloud", "b", 70, 0.9), ("b", "c", 70, 0.9)]
+    topology = create_topology({"a": 2, "b": 1, "c": 1}, trunks, channel_count=8, bitrate_kbps=4000)
     async with start_kernel_tcp_cluster(topology, tmp_path) as cluster, cluster.record_load() as load:
         await load.start_publishers()
         viewers = []
@@ -17,12 +16,10 @@ async def test_drain_onto_idle_connections_makes_no_stream_late(tmp_path) -> Non
             viewers.append(load.start_viewer("c-0", channel.name))
             await asyncio.sleep(0.7)
         await asyncio.sleep(5)
-        channels = (await cluster.fetch_document("origin", "/v1/status"))["channels"].values()
-        gateway = Counter(child for channel in channels for child in channel["children"]).most_common(1)[0][0]
         for viewer in viewers:
             for records in (viewer.frames, viewer.gaps, viewer.ends):
                 records.clear()
-        await cluster.operator.run_command("drain", f"node:{gateway}")
+        await cluster.operator.run_command("drain", "site:a")
         await asyncio.sleep(2)
     for viewer in viewers:
         assert viewer.gaps + viewer.ends == []
