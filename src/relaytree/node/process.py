@@ -33,10 +33,10 @@ def run_node(options: ProcessOptions) -> None:
     """Run until SIGTERM or SIGINT. An edge first waits for its children to move; a second signal ends that wait."""
     configure_logging(options.name)
     with contextlib.closing(EventLog(options.event_log_path, options.name)) as event_log:
-        uvloop.run(_serve_until_signal(options, event_log))
+        uvloop.run(serve_node(options, event_log))
 
 
-async def _serve_until_signal(options: ProcessOptions, event_log: EventLog) -> None:
+async def serve_node(options: ProcessOptions, event_log: EventLog) -> None:
     config = load_config(options.config_directory)
     process_config = load_process_config(options.config_directory, options.name)
     credentials = None

@@ -10,7 +10,7 @@ import msgspec
 from relaytree.controller.frontend.process import serve_frontend
 from relaytree.controller.planner.process import serve_planner
 from relaytree.model.topology import Topology
-from relaytree.node.process import _serve_until_signal
+from relaytree.node.process import serve_node
 from relaytree.planning.settings import PlannerSettings
 from relaytree.runtime.config import ProcessOptions, load_tokens
 from relaytree.runtime.logs import EventLog
@@ -104,7 +104,7 @@ class VirtualCluster(LocalCluster):
         elif layout.role == "frontend":
             main = serve_frontend(options)
         else:
-            main = _serve_until_signal(options, EventLog(options.event_log_path, name))
+            main = serve_node(options, EventLog(options.event_log_path, name))
         process = Process(self._scheduler, self.machines[name], main)
         if layout.node is None:
             process.loop.add_signal_handler(signal.SIGTERM, process.task.cancel)
