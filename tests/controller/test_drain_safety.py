@@ -57,15 +57,13 @@ def test_site_is_unsafe_while_a_channel_is_in_use_at_its_origin() -> None:
     assert find_obstacle(driver, target, {}) == (None, False)
 
 
-def test_closed_channel_is_in_use_at_an_origin_of_an_earlier_release() -> None:
+def test_closed_origin_stays_safe_when_a_publisher_connects() -> None:
     driver = EngineDriver(create_mixed_site_topology(has_backup=False))
     target = drain_target(driver, "site:site-0")
-    driver.engine.close_channels([0])
+    driver.engine.close_origins([ORIGIN])
     driver.run_for(5)
     report = NodeReport(ORIGIN, 0, driver.plan.epoch, published_channels=[0])
-    expected = ("no other available origin has a publisher of channel-0", True)
-    assert find_obstacle(driver, target, {ORIGIN: report}) == expected
-    assert find_obstacle(driver, target, {ORIGIN: replace(report, supports_closed_channels=True)}) == (None, False)
+    assert find_obstacle(driver, target, {ORIGIN: report}) == (None, False)
 
 
 @pytest.mark.parametrize("report", [None, NodeReport(ORIGIN, 0, 1)], ids=["missing", "outdated"])
@@ -189,6 +187,6 @@ def test_inactive_origin_is_unsafe_while_it_has_the_only_publisher() -> None:
     assert find_obstacle(driver, target, reports) == (None, False)
     del reports[ORIGIN]
     assert find_obstacle(driver, target, reports) == ("no other available origin has a publisher of channel-0", True)
-    driver.engine.close_channels([0])
+    driver.engine.close_origins([BACKUP_ORIGIN])
     driver.run_for(5)
     assert find_obstacle(driver, target, reports) == (None, False)

@@ -27,7 +27,7 @@ async def test_preview_has_the_bill_of_a_new_origin_or_names_the_channels_that_s
 def test_drain_has_no_alternative_if_the_backup_lacks_capacity():
     driver = OriginDriver(create_network(backup_egress_mbps=12))
     driver.drain_origin()
-    driver.run_handovers()
+    driver.run_switchovers()
     epoch = driver.plan.epoch
     reports = {node: NodeReport(node, 1, epoch, published_channels=list(CHANNELS)) for node in (ORIGIN, BACKUP)}
     message, has_no_alternative = drains.describe_remaining_channels(driver.plan, ORIGIN, reports, set(CHANNELS), epoch)

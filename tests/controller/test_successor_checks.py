@@ -49,7 +49,7 @@ def test_silent_origin_and_cut_trunk_fail_their_checks_until_the_heal(answer_del
 def test_drained_origin_is_required_until_each_edge_has_received_from_its_successor():
     driver = OriginDriver(create_network())
     driver.drain_origin()
-    driver.run_handovers()
+    driver.run_switchovers()
     plan, confirmations = driver.plan, drains.SuccessorConfirmations()
     demand = DemandRows(*np.array([[0, 0], [WEST_EDGE, EAST_EDGE], [1, 1]], np.int32))
     reports = {ORIGIN: NodeReport(ORIGIN, 1, plan.epoch, published_channels=[0])}

@@ -47,7 +47,7 @@ async def test_safe_origin_serves_no_channel_that_apply_gives_it(deployment: Dep
     await operator.run_command("apply", NETWORK.write_scenario_files(deployment, channels=["a,origin,200,25,1,1,"]))
     await operator.run_command("drain", "node:backup")
     await operator.run_command("apply", NETWORK.write_scenario_files(deployment, channels=[channel_row]))
-    await asyncio.sleep(2)  # Longer than the handover of an idle channel.
+    await asyncio.sleep(2)  # Longer than the switchover of an idle channel.
     async with deployment.publish_frames("backup", "a"):
         await asyncio.sleep(2)
         assert not await is_served(deployment)

@@ -50,7 +50,7 @@ async def assert_sequences_increase(deployment: Deployment, is_backup_current: b
     assert later_sequence > earlier_sequence
 
 
-async def test_sequences_are_not_reused_after_two_planned_handovers(deployment: Deployment) -> None:
+async def test_sequences_are_not_reused_after_two_planned_switchovers(deployment: Deployment) -> None:
     operator, backup_path = deployment.operator, deployment.directory / "log.backup"
     async with deployment.publish_frames("origin", "news"), deployment.publish_frames("origin-2", "news"):
         await asyncio.sleep(3)

@@ -2,7 +2,7 @@
 
 import pytest
 
-from relaytree.model.origin_assignment import OriginAssignment, OriginState, select_assignment
+from relaytree.model.origin_assignment import OriginAssignment, OriginState, Switchover, select_assignment
 from relaytree.model.topology import Channel
 
 MAIN, BACKUP, FORMER, EPOCH = 0, 1, 2, 9
@@ -10,9 +10,10 @@ CHANNEL = Channel("news", MAIN, 1000, 25, 2, 5, backup_origin=BACKUP)
 LIVE = OriginState(is_lost=False, is_drained=False, has_publisher=True, final_sequence=None)
 LOST, DRAINED = LIVE._replace(is_lost=True), LIVE._replace(is_drained=True)
 SILENT, UNREPORTED = LIVE._replace(has_publisher=False), LIVE._replace(has_publisher=None)
-ACCEPTING = LIVE._replace(has_accepted_handover=True)
 STOPPED = DRAINED._replace(final_sequence=77)
-FAILOVER, HANDOVER = OriginAssignment(BACKUP, EPOCH), OriginAssignment(MAIN, handover_epoch=5)
+RESTARTED, CONTINUING = LIVE._replace(has_failed_switchover=True), LIVE._replace(final_sequence=77)
+FAILOVER, SWITCHOVER = OriginAssignment(BACKUP, EPOCH), OriginAssignment(BACKUP, 5, switchover=Switchover(MAIN, 2))
+COMPLETED, CANCELED = OriginAssignment(BACKUP, 5, 77), OriginAssignment(MAIN, EPOCH, resumed_epoch=2)
 
 
 def select_from_states(current, *states):
@@ -26,7 +27,6 @@ def select_from_states(current, *states):
         (LOST, DRAINED, FAILOVER),
         (SILENT, LIVE, FAILOVER),
         (DRAINED, LIVE, OriginAssignment(MAIN, is_offered=True)),
-        (DRAINED, ACCEPTING, OriginAssignment(MAIN, handover_epoch=EPOCH)),
     ],
 )
 def test_backup_with_a_publisher_takes_over(main, backup, expected):
@@ -48,16 +48,22 @@ def test_former_origin_that_returns_does_not_become_active():
 @pytest.mark.parametrize(
     ("main", "backup", "expected"),
     [
-        (DRAINED, LIVE, HANDOVER),
-        (SILENT, LIVE, HANDOVER),
-        (STOPPED, LIVE, OriginAssignment(BACKUP, EPOCH, 77)),
-        (STOPPED, LOST, OriginAssignment(MAIN, EPOCH, 77)),
-        (STOPPED, SILENT, OriginAssignment(MAIN, EPOCH, 77)),
+        (DRAINED, LIVE, SWITCHOVER),
+        (SILENT, LIVE, SWITCHOVER),
+        (LOST, UNREPORTED, SWITCHOVER),
+        (STOPPED, LIVE, COMPLETED),
+        (LOST, CONTINUING, COMPLETED),
+        (DRAINED, LOST, CANCELED),
+        (DRAINED, SILENT, CANCELED),
+        (DRAINED, RESTARTED, CANCELED),
+        (STOPPED, LOST, OriginAssignment(MAIN, EPOCH)),
+        (STOPPED, SILENT, OriginAssignment(MAIN, EPOCH)),
+        (RESTARTED, LIVE, FAILOVER),
         (LOST, LIVE, FAILOVER),
     ],
 )
-def test_handover_ends_only_with_the_final_sequence_or_a_loss(main, backup, expected):
-    assert select_from_states(HANDOVER, main, backup) == expected
+def test_switchover_ends_only_with_the_final_sequence_or_a_fault(main, backup, expected):
+    assert select_from_states(SWITCHOVER, main, backup) == expected
 
 
 @pytest.mark.parametrize(
@@ -65,8 +71,7 @@ def test_handover_ends_only_with_the_final_sequence_or_a_loss(main, backup, expe
     [
         (SILENT, LIVE, OriginAssignment(FORMER)),
         (LIVE, LIVE, OriginAssignment(FORMER, is_offered=True)),
-        (ACCEPTING, LIVE, OriginAssignment(FORMER, handover_epoch=EPOCH)),
-        (SILENT, SILENT, OriginAssignment(FORMER, handover_epoch=EPOCH)),
+        (SILENT, SILENT, OriginAssignment(MAIN, EPOCH, switchover=Switchover(FORMER, 0, is_ready=True))),
         (SILENT, LOST, OriginAssignment(MAIN, EPOCH)),
     ],
 )

@@ -15,8 +15,8 @@ def adopt_snapshot(plan, epoch, channel_names, assignments):
 def test_growing_history_has_no_stale_index_and_no_conflict():
     plan, stale_indexes = NodePlan("origin"), []
     plan.stale_index_callbacks.append(stale_indexes.append)
-    adopt_snapshot(plan, 2, "a", {0: OriginAssignment(0, handover_epoch=2)})
-    adopt_snapshot(plan, 3, "a", {0: OriginAssignment(0, handover_epoch=2)})
+    adopt_snapshot(plan, 2, "a", {0: OriginAssignment(0, 2)})
+    adopt_snapshot(plan, 3, "a", {0: OriginAssignment(0, 2)})
     adopt_snapshot(plan, 9, "ab", {0: OriginAssignment(1, 4), 1: OriginAssignment(1, 8)})
     assert (stale_indexes, plan.assignment_conflicts) == ([], {})
 

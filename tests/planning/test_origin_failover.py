@@ -1,11 +1,12 @@
-"""The planner's half of an origin failover or handover."""
+"""The planner's half of an origin failover or switchover."""
 
 import pytest
 from msgspec.structs import replace
 
 from relaytree.model.directives import Directives
 from relaytree.model.origin_assignment import OriginAssignment
-from relaytree.model.plan_delta import apply_delta, compute_snapshot, decode_delta, encode_delta
+from relaytree.model.plan import compute_table_keys
+from relaytree.model.plan_delta import apply_delta, compute_snapshot, decode_delta, encode_delta, select_rows
 from relaytree.model.reports import NodeReport
 from relaytree.model.topology import Node, Site
 from tests.support.planning import LARGE_MBPS, ORIGIN, EngineDriver, create_channel, create_topology, create_trunk
@@ -66,8 +67,8 @@ def test_new_leader_keeps_the_backup_after_the_silent_publisher_returns(driver: 
 
 
 @pytest.mark.parametrize("channel", [0, 1], ids=["drain", "apply"])
-def test_planned_change_waits_for_the_last_sequence_number(driver: EngineDriver, channel: int) -> None:
-    topology = driver.plan.topology
+def test_one_epoch_reserves_both_trees_of_a_planned_change(driver: EngineDriver, channel: int) -> None:
+    topology, former_links = driver.plan.topology, driver.plan.links
     if channel == 0:
         driver.engine.set_directives(Directives(drained_nodes=frozenset([ORIGIN])))
     else:
@@ -76,27 +77,28 @@ def test_planned_change_waits_for_the_last_sequence_number(driver: EngineDriver,
         driver.settle()
         assert driver.plan.origin_assignments == {1: OriginAssignment(ORIGIN)}
         report_publishers(driver, BACKUP, [0, 1])
-    assert get_roots(driver, channel) == {ORIGIN}
-    assert driver.plan.origin_assignments[channel] == OriginAssignment(ORIGIN, is_offered=True)
-    report_publishers(driver, BACKUP, [0, 1], accepted_handovers=[channel])
-    assert get_roots(driver, channel) == {ORIGIN}
-    assert driver.plan.origin_assignments[channel].handover_epoch == driver.plan.epoch
-    report_publishers(driver, ORIGIN, [0, 1], final_sequences={channel: 77})
     assert get_roots(driver, channel) == {BACKUP}
-    assert driver.plan.origin_assignments[channel] == OriginAssignment(BACKUP, driver.plan.epoch, 77)
+    epoch, switchover = driver.plan.epoch, driver.plan.origin_assignments[channel].switchover
+    assert (switchover.predecessor, switchover.is_ready) == (ORIGIN, True)
+    driver.settle(70)
+    links, _ = select_rows(driver.plan.links, compute_table_keys(former_links))
+    assert (links["limit_kbps"] >= former_links["limit_kbps"])[former_links["source"] == ORIGIN].all()
+    report_publishers(driver, ORIGIN, [0, 1], final_sequences={channel: 77})
+    driver.settle(35)
+    assert driver.plan.origin_assignments[channel] == OriginAssignment(BACKUP, epoch, 77)
+    links, _ = select_rows(driver.plan.links, compute_table_keys(former_links))
+    assert (links["reserved_kbps"] < former_links["reserved_kbps"])[former_links["source"] == ORIGIN].any()
 
 
-def test_canceled_handover_is_offered_again(driver: EngineDriver) -> None:
+def test_canceled_switchover_begins_again(driver: EngineDriver) -> None:
     driver.engine.set_directives(Directives(drained_nodes=frozenset([ORIGIN])))
-    driver.settle(0)
-    report_publishers(driver, BACKUP, [0], accepted_handovers=[0])
-    driver.settle(0)
-    handover_epoch = driver.plan.origin_assignments[0].handover_epoch
+    assert get_roots(driver, 0) == {BACKUP}
+    report_publishers(driver, BACKUP, [])
+    assert get_roots(driver, 0) == {ORIGIN}
+    assert driver.plan.origin_assignments[0] == OriginAssignment(ORIGIN, driver.plan.epoch, resumed_epoch=0)
+    report_publishers(driver, ORIGIN, [0, 1])
     report_publishers(driver, BACKUP, [0])
-    report_publishers(driver, ORIGIN, [0, 1], final_sequences={0: 77}, canceled_handovers=(0,))
-    driver.settle(3)
-    assignment = driver.plan.origin_assignments[0]
-    assert (assignment.node, assignment.is_offered) == (ORIGIN, True) and assignment.epoch > handover_epoch > 0
+    assert get_roots(driver, 0) == {BACKUP} and driver.plan.origin_assignments[0].switchover
 
 
 def register_origins(driver: EngineDriver, origin: int, incarnations: list[int]) -> None:

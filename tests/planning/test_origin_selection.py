@@ -7,6 +7,7 @@ from relaytree.model.directives import Directives
 from relaytree.model.plan_delta import apply_delta, compute_snapshot, decode_delta, encode_delta
 from relaytree.model.reports import NodeReport
 from relaytree.model.topology import Node, Site
+from relaytree.planning.origin_switchovers import list_running_switchovers
 from relaytree.planning.topology_transition import compute_target_topology
 from tests.support.planning import LARGE_MBPS, ORIGIN, EngineDriver, create_channel, create_topology, create_trunk
 
@@ -18,24 +19,25 @@ TRUNKS = (ORIGIN, WEST), (WEST, EAST), (EAST, WEST), (BACKUP_SITE, EAST)
 
 
 class OriginDriver(EngineDriver):
-    """Origins that accept each offer, and report the final sequence number of each handover."""
+    """Origins that report the final sequence number of each switchover that is ready."""
 
     def __init__(self, start, pairs=PAIRS, publishing_origins=(ORIGIN, BACKUP)):
         super().__init__(start, pairs)
         self.publishing_origins = set(publishing_origins)
-        self.run_handovers()
+        self.run_switchovers()
 
     def send_reports(self):
-        assignments = self.plan.origin_assignments.items()
+        switchovers = list_running_switchovers(self.plan.origin_assignments).items()
         for node in (ORIGIN, BACKUP, THIRD):
             report = NodeReport(node, 1, self.plan.epoch)
-            report.final_sequences = {key: 77 for key, each in assignments if each.handover_epoch and each.node == node}
+            report.final_sequences = {
+                index: 77 for index, switchover in switchovers if switchover.is_ready and switchover.predecessor == node
+            }
             if node in self.publishing_origins:
                 report.published_channels = list(CHANNELS)
-                report.accepted_handovers = [key for key, each in assignments if each.is_offered and each.node != node]
             self.engine.handle_report(report)
 
-    def run_handovers(self, step_count=8):
+    def run_switchovers(self, step_count=8):
         for _ in range(step_count):
             self.send_reports()
             self.run_for(0.5)
@@ -59,7 +61,7 @@ class OriginDriver(EngineDriver):
 
     def has_failed_over(self):
         assignments = (each for result in self.results for each in result.plan.origin_assignments.values())
-        return any(each.epoch and not each.last_sequence for each in assignments)
+        return any(each.epoch and each.is_failover for each in assignments)
 
     def replace_leader(self):
         plan = apply_delta(None, decode_delta(encode_delta(compute_snapshot(self.plan))))
@@ -86,7 +88,7 @@ def test_epoch_of_a_cut_fails_over_and_the_heal_does_not_fail_back(trunk, has_ne
     driver.settle()
     assert {(each.node, each.epoch) for each in driver.plan.origin_assignments.values()} == {(BACKUP, epoch)}
     driver.cut_trunks()
-    driver.run_handovers(70)
+    driver.run_switchovers(70)
     assert driver.get_origins() == [BACKUP] * 4 and not driver.has_refused_pair()
 
 
@@ -112,7 +114,7 @@ def test_partition_keeps_the_larger_audience_and_later_viewers_do_not_displace_i
     driver.settle()
     assert driver.get_origins()[0] == expected_origin
     driver.set_viewers([(0, EAST_EDGE if expected_origin == ORIGIN else WEST_EDGE)], 100)
-    driver.run_handovers(70)
+    driver.run_switchovers(70)
     assert driver.get_origins()[0] == expected_origin
 
 
@@ -130,7 +132,7 @@ def test_viewer_that_only_the_backup_reaches_causes_no_gap_for_others():
     driver.cut_trunks((WEST, EAST))
     driver.settle()
     driver.set_viewers([(0, EAST_EDGE)], 1, is_blocked=True)
-    driver.run_handovers()
+    driver.run_switchovers()
     driver.settle()
     assert driver.get_origins()[0] == BACKUP and not driver.has_failed_over() and not len(driver.plan.refusals)
 
@@ -140,7 +142,7 @@ def test_backup_whose_publisher_starts_after_the_cut_takes_over():
     driver.cut_trunks((ORIGIN, WEST))
     driver.settle(10)
     driver.publishing_origins.add(BACKUP)
-    driver.run_handovers(1)
+    driver.run_switchovers(1)
     assert driver.get_origins() == [BACKUP] * 4 and not len(driver.plan.refusals)
 
 
@@ -149,7 +151,7 @@ def test_silent_origin_stays_active_while_its_backup_is_cut_off():
     driver.cut_trunks((BACKUP_SITE, EAST))
     driver.settle()
     driver.publishing_origins = {BACKUP}
-    driver.run_handovers()
+    driver.run_switchovers()
     assert driver.get_origins() == [ORIGIN] * 4
     driver.cut_trunks()
     driver.settle(0)
@@ -171,7 +173,7 @@ def test_slow_origin_fails_over_only_if_streams_are_shed(is_shedding, expected_o
     driver = OriginDriver(create_network())
     report_lag(driver, is_shedding, duration_s=0.4)
     assert driver.get_origins() == [expected_origin] * 4
-    driver.run_handovers(70)
+    driver.run_switchovers(70)
     assert driver.get_origins() == [expected_origin] * 4
 
 
@@ -188,7 +190,7 @@ def test_slow_trunk_of_both_origins_causes_no_flapping():
 def test_drain_moves_only_the_channels_that_the_backup_has_capacity_for():
     driver = OriginDriver(create_network(backup_egress_mbps=12))
     driver.drain_origin()
-    driver.run_handovers(140)
+    driver.run_switchovers(140)
     driver.settle()
     assert set(driver.get_origins()) == {ORIGIN, BACKUP} and not driver.has_refused_pair()
     remaining_channels = [channel for channel in CHANNELS if driver.plan.get_active_origin(channel) == ORIGIN]
@@ -196,20 +198,20 @@ def test_drain_moves_only_the_channels_that_the_backup_has_capacity_for():
     history = [
         result.plan.origin_assignments.get(channel) for result in driver.results for channel in remaining_channels
     ]
-    assert not any(each and each.handover_epoch for each in history)
+    assert not any(each and each.switchover for each in history)
 
 
-@pytest.mark.parametrize("step_count", [0, 1, 2], ids=["before the drain", "after the offer", "during the handover"])
+@pytest.mark.parametrize("step_count", [0, 1], ids=["before the drain", "during the switchover"])
 def test_drain_waits_while_the_backup_is_cut_off(step_count):
     driver = OriginDriver(create_network())
     driver.drain_origin()
-    driver.run_handovers(step_count)
+    driver.run_switchovers(step_count)
     driver.cut_trunks((BACKUP_SITE, EAST))
-    driver.run_handovers()
+    driver.run_switchovers()
     driver.settle()
     assert driver.get_origins() == [ORIGIN] * 4
     driver.cut_trunks()
-    driver.run_handovers()
+    driver.run_switchovers()
     assert driver.get_origins() == [BACKUP] * 4 and not driver.has_refused_pair() and not driver.has_failed_over()
 
 
@@ -217,20 +219,20 @@ def test_drain_waits_while_the_backup_is_cut_off(step_count):
 def test_apply_reaches_the_named_origin_once_it_has_a_publisher(origin, backup_origin):
     driver = OriginDriver(create_network(), publishing_origins={ORIGIN, BACKUP} - {origin})
     driver.apply_channels(origin=origin, backup_origin=backup_origin)
-    driver.run_handovers()
+    driver.run_switchovers()
     driver = driver.replace_leader()
     assert driver.get_origins() == [ORIGIN] * 4
     driver.publishing_origins.add(origin)
-    driver.run_handovers()
+    driver.run_switchovers()
     assert driver.get_origins() == [origin] * 4 and not driver.has_failed_over()
     for publishing_origins in ({backup_origin}, {backup_origin, origin}):
         driver.publishing_origins = publishing_origins
-        driver.run_handovers()
+        driver.run_switchovers()
         assert driver.get_origins() == [backup_origin] * 4
 
 
 @pytest.mark.parametrize("is_lost", [False, True])
-def test_removed_origin_serves_until_its_handover_or_its_loss(is_lost):
+def test_removed_origin_serves_until_its_switchover_or_its_loss(is_lost):
     driver = OriginDriver(create_network(), publishing_origins=[ORIGIN])
     topology = driver.plan.topology
     channels = tuple(replace(channel, origin=THIRD, backup_origin=None) for channel in topology.channels)
@@ -238,7 +240,7 @@ def test_removed_origin_serves_until_its_handover_or_its_loss(is_lost):
         topology, nodes=(replace(topology.nodes[ORIGIN], is_removed=True), *topology.nodes[1:]), channels=channels
     )
     driver.engine.set_topology(target)
-    driver.run_handovers()
+    driver.run_switchovers()
     driver = driver.replace_leader()
     assert driver.get_origins() == [ORIGIN] * 4 and not driver.plan.topology.nodes[ORIGIN].is_removed
     assert compute_target_topology(driver.plan) == target
@@ -246,13 +248,13 @@ def test_removed_origin_serves_until_its_handover_or_its_loss(is_lost):
         driver.engine.set_lost(frozenset([ORIGIN]), frozenset())
     else:
         driver.publishing_origins.add(THIRD)
-    driver.run_handovers(10)
+    driver.run_switchovers(10)
     assert driver.get_origins() == [THIRD] * 4 and driver.plan.topology == target
     assert not driver.has_refused_pair() and driver.has_failed_over() == is_lost
 
 
-def test_handover_waits_for_the_paths_and_not_for_a_long_delay_bound():
+def test_switchover_waits_for_the_paths_and_not_for_a_long_delay_bound():
     driver = OriginDriver(create_network(delay_bound_ms=60_000))
     driver.drain_origin()
-    driver.run_handovers(2)
-    assert all(400 < each.handover_delay_ms < 1500 for each in driver.plan.origin_assignments.values())
+    driver.run_switchovers(1)
+    assert all(100 < each.switchover.lead_ms <= 1000 for each in driver.plan.origin_assignments.values())

@@ -1,9 +1,8 @@
-"""A channel leaves a working origin only for one that answers pings, and a handover requires probed trunks."""
+"""A channel leaves a working origin only for one that answers pings, and a switchover requires probed trunks."""
 
 import pytest
 from msgspec.structs import replace
 
-from relaytree.model.directives import Directives
 from relaytree.model.origin_assignment import SuccessorStatus
 from relaytree.planning.engine import PlanningEngine
 from relaytree.planning.settings import PlannerSettings
@@ -18,7 +17,7 @@ def test_silent_origin_stays_active_until_its_backup_answers_a_ping():
     driver = OriginDriver(create_network())
     driver.engine.set_successor_status(SuccessorStatus(frozenset([BACKUP])))
     driver.publishing_origins = {BACKUP}
-    driver.run_handovers()
+    driver.run_switchovers()
     assert driver.get_origins() == [ORIGIN] * 4
     driver.engine.set_successor_status(SuccessorStatus())
     driver.settle(0)
@@ -34,32 +33,33 @@ def test_lost_origin_fails_over_without_a_ping():
 
 
 @pytest.mark.parametrize("has_new_leader", [False, True])
-def test_handover_begins_when_its_idle_trunks_are_verified(has_new_leader):
+def test_switchover_begins_when_its_idle_trunks_are_verified(has_new_leader):
     driver = OriginDriver(create_network())
     driver.engine.set_successor_status(UNVERIFIED)
     driver.drain_origin()
-    driver.run_handovers(1)
+    driver.run_switchovers(1)
     if has_new_leader:
         driver.engine = PlanningEngine(driver.plan, PlannerSettings())
         driver.set_viewers(driver.pairs, 1)
         driver.engine.set_successor_status(UNVERIFIED)
-    driver.run_handovers()
-    assert driver.engine.find_handover_trunks() == IDLE_TRUNKS
-    assert not any(each.handover_epoch for result in driver.results for each in result.plan.origin_assignments.values())
+    driver.run_switchovers()
+    assert driver.engine.find_switchover_trunks() == IDLE_TRUNKS
+    assert not any(each.switchover for result in driver.results for each in result.plan.origin_assignments.values())
     driver.engine.set_successor_status(VERIFIED)
-    driver.run_handovers()
+    driver.run_switchovers()
     assert driver.get_origins() == [BACKUP] * 4 and not driver.has_failed_over()
-    assert not driver.engine.find_handover_trunks()
+    assert not driver.engine.find_switchover_trunks()
 
 
-def test_handover_returns_to_its_origin_if_a_probe_fails_meanwhile():
+def test_switchover_returns_to_its_origin_if_a_probe_fails_meanwhile():
     driver = OriginDriver(create_network())
     driver.engine.set_successor_status(VERIFIED)
     driver.drain_origin()
-    driver.run_handovers(2)
-    assert all(each.handover_epoch for each in driver.plan.origin_assignments.values())
+    driver.run_switchovers(1)
+    assert all(each.switchover for each in driver.plan.origin_assignments.values())
     driver.engine.set_successor_status(UNVERIFIED)
-    driver.run_handovers()
+    driver.settle(0)
+    driver.run_switchovers()
     assert driver.get_origins() == [ORIGIN] * 4 and not driver.has_failed_over()
     assert all(each.is_offered for each in driver.plan.origin_assignments.values())
 
@@ -73,22 +73,6 @@ def create_distant_backup_driver():
 def list_backup_targets(driver):
     links = driver.plan.links
     return set(links["target"][(links["source"] == BACKUP) & (links["limit_kbps"] > 0)].tolist())
-
-
-@pytest.mark.parametrize("is_completed", [True, False])
-def test_long_links_of_a_successor_are_reserved_from_the_offer_on(is_completed):
-    driver = create_distant_backup_driver()
-    driver.engine.set_successor_status(UNVERIFIED)
-    assert not list_backup_targets(driver)
-    driver.drain_origin()
-    driver.run_handovers()
-    assert (early_targets := list_backup_targets(driver))
-    if is_completed:
-        driver.engine.set_successor_status(VERIFIED)
-    else:
-        driver.engine.set_directives(Directives())
-    driver.run_handovers()
-    assert list_backup_targets(driver) >= early_targets if is_completed else not list_backup_targets(driver)
 
 
 @pytest.mark.parametrize("is_lost", [True, False])
@@ -114,10 +98,8 @@ def test_long_link_of_a_successor_precedes_the_headroom_of_other_channels(capaci
     other_channels = (replace(each, origin=THIRD, backup_origin=None) for each in topology.channels[1:])
     topology = replace(topology, trunks=trunks, channels=(topology.channels[0], *other_channels))
     driver = OriginDriver(topology, publishing_origins=(ORIGIN, BACKUP, THIRD))
-    driver.engine.set_successor_status(UNVERIFIED)
     driver.drain_origin()
-    driver.run_handovers(4)
+    driver.run_switchovers(1)
+    switchover = driver.plan.origin_assignments[0].switchover
     assert list_backup_targets(driver) and not driver.has_refused_pair()
-    driver.engine.set_directives(Directives())
-    driver.run_handovers()
-    assert not list_backup_targets(driver)
+    assert switchover.is_ready and switchover.setup_ms > 5 * fields["delay_ms"]

@@ -61,7 +61,7 @@ class FakeDataPlane:
         self.overload: Refusal | None = None
         self.replay_requests: list[int] = []
         self.descriptor: Descriptor | None = None
-        self.has_publisher = self.is_flowing = self.is_handover_accepted = False
+        self.has_publisher = self.is_flowing = False
         self.last_sequence = FIRST_SEQUENCE - 1
 
     def receive_frame(self, sequence: int, frame: bytes) -> None:
@@ -186,9 +186,6 @@ class FakeDataPlane:
 
     def discard_waiting_frames(self, channel: int, source) -> None:
         """No frame waits."""
-
-    def accept_handover(self, channel: int) -> None:
-        self.is_handover_accepted = True
 
     def report_input(self, channel: int, descriptor: Descriptor, is_flowing: bool) -> None:
         self.descriptor, self.is_flowing = descriptor, is_flowing

@@ -169,11 +169,6 @@ class ReplicaService:
         """Return the time since the last message from another replica that led."""
         return math.inf if self._replica is None else time.monotonic() - self._replica.leader_contact_time_s
 
-    def get_majority_silence_s(self) -> float:
-        """Return the time since this replica last heard from a majority as the leader, or 0 if it does not lead."""
-        leader = None if self._replica is None else self._replica.leader
-        return 0.0 if leader is None else time.monotonic() - leader.get_majority_contact_time_s()
-
     def get_last_entry_age_s(self) -> float | None:
         """Return the monotonic time since the log's last entry arrived, or None if that is unknown."""
         return None if self._last_entry_time_s is None else time.monotonic() - self._last_entry_time_s

@@ -16,9 +16,6 @@ WORKER_KILL_TIMEOUT_S = 10 * WORKER_STALL_TIMEOUT_S
 # over ten times the longest measured step, and doubles with each such replacement.
 WORKER_CPU_LIMIT_S, WORKER_CPU_LIMIT_PER_ROUTE_S = 30.0, 50e-6
 
-# A leader that has not heard from a majority for this long does not plan the end of a handover.
-MAX_MAJORITY_SILENCE_S = 0.3 * ELECTION_TIMEOUT_S
-
 # Between a frontend and a planner.
 
 # No probe waits for a frontend that has been silent for this long.

@@ -112,6 +112,7 @@ class NodeUpdate(msgspec.Struct, frozen=True, omit_defaults=True, tag=True):
     origin_start: OriginStart | None = None  # Origins only; omitted if unchanged.
     compressed_site: bytes | None = None  # Replaces a large `site`, if the node's hello allows that.
     is_drained: bool = False  # By the operator.
+    is_origin_closed: bool = False  # See `Directives.closed_origins`.
     transferred_channels: tuple[int, ...] = ()  # A move of these may exceed the limit of its link.
     event_channels: tuple[int, ...] = ()  # Join limits do not apply to these, because they exclude idle event branches.
     event_targets: dict[int, tuple[int, ...]] = {}  # For some `event_channels`: the only children with that exemption.
@@ -130,6 +131,13 @@ def decompress_update(update: NodeUpdate) -> NodeUpdate:
     return msgspec.structs.replace(update, site=site, compressed_site=None)
 
 
+class FormerTree(NamedTuple):
+    """What a node keeps of a channel's previous epoch until the predecessor of its switchover has stopped."""
+
+    assignment: OriginAssignment
+    parents: tuple[int, int] | None  # None: they have failed, so the planned ones apply.
+
+
 class NodePlan:
     """The adopted epoch of the node called `name`. Valid after the first `apply_update`."""
 
@@ -144,15 +152,15 @@ class NodePlan:
         self.incoming_links: dict[int, Link] = {}  # By source.
         self.refusals: dict[int, Refusal] = {}
         self.origin_start: OriginStart | None = None
-        self.is_drained = self.is_topology_changing = False
+        self.is_drained = self.is_origin_closed = self.is_topology_changing = False
         self._descriptors: dict[int, Descriptor] = {}
         self._outgrown_channels: set[int] = set()  # Refused because of a new descriptor.
         self._descriptor_epochs: dict[int, int] = {}  # By channel: when its descriptor last rose.
-        self._assignments: dict[int, OriginAssignment] = {}
+        self._planned_assignments: dict[int, OriginAssignment] = {}
+        self._assignments: dict[int, OriginAssignment] = {}  # They differ from those only during a switchover.
+        self.former_trees: dict[int, FormerTree] = {}  # By channel.
         # By channel: a lost epoch in which it had another assignment. It is not published until it has a later one.
         self.assignment_conflicts: dict[int, int] = {}
-        self.canceled_handovers: dict[int, int] = {}  # By channel: the `handover_epoch` that this node has canceled.
-        self.deferred_handovers: dict[int, int] = {}  # The same for a handover for which it has not stopped yet.
         self.channel_epochs: dict[int, int] = {}  # By channel that was added while this process ran: its first epoch.
         # Called in reverse order while the previous directory is still valid. Each discards its state of the indexes.
         self.stale_index_callbacks: list[Callable[[StaleIndexes], None]] = []
@@ -172,6 +180,7 @@ class NodePlan:
         directory = self.directory
         if update.directory is not None:
             directory = msgspec.msgpack.decode(zlib.decompress(update.directory), type=Directory)
+        former_trees = self._find_former_trees(update)
         if self.epoch is not None and update.base_epoch is None:
             self._discard_lost_state(update, directory, self.epoch)
         if update.directory is not None:
@@ -199,9 +208,9 @@ class NodePlan:
                 self.refusals[channel] = refusal
         self._outgrown_channels &= self.refusals.keys()
         self._descriptors.update(update.descriptors)
-        self._assignments.update(update.origin_assignments)
-        self._update_assignment_conflicts(update.epoch)
+        self._apply_assignments(update, former_trees)
         self.origin_start = update.origin_start or self.origin_start
+        self.is_origin_closed = update.is_origin_closed
         self.is_drained, self.is_topology_changing = update.is_drained, update.is_topology_changing
         self.credentials = merge_credentials(update.credentials, self.credentials)
         self.transferred_channels, self.event_channels = update.transferred_channels, update.event_channels
@@ -222,24 +231,34 @@ class NodePlan:
         """Return the primary and the backup parent; either may be `NO_NODE`, and they may be equal."""
         if self.is_channel_revoked(channel):
             return NO_NODE, NO_NODE
+        if (former_tree := self.former_trees.get(channel)) is not None and former_tree.parents is not None:
+            return former_tree.parents
         offset = channel * ROUTE_FIELD_COUNT
         primary_tree, primary_source, backup_tree, backup_source = self._routes[offset : offset + ROUTE_FIELD_COUNT]
         return self._get_parent(primary_tree, primary_source), self._get_parent(backup_tree, backup_source)
 
     def get_assignment(self, channel: int) -> OriginAssignment:
+        """Return the assignment that is in effect at this node."""
         return self._assignments.get(channel) or OriginAssignment(self.directory.channels[channel].origin)
 
+    def get_planned_assignment(self, channel: int) -> OriginAssignment:
+        return self._planned_assignments.get(channel) or OriginAssignment(self.directory.channels[channel].origin)
+
+    def leave_former_tree(self, channel: int, final_sequence: int | None = None) -> None:
+        """Put the planned assignment and routes of `channel` into effect. `final_sequence` completes its switchover."""
+        del self.former_trees[channel]
+        assignment = self._planned_assignments[channel]
+        if assignment.switchover is not None and final_sequence is not None:
+            assignment = msgspec.structs.replace(assignment, switchover=None, last_sequence=final_sequence)
+        self._assignments[channel] = assignment
+
     def can_publish(self, channel: int) -> bool:
-        """Return whether this node is the channel's active origin, and is not handing it over."""
+        """Return whether this node is the channel's active origin, and knows where its sequence numbers continue."""
+        if self.is_origin_closed or channel in self.assignment_conflicts:
+            return False
         if (assignment := self._assignments.get(channel)) is None:
             return self.directory.channels[channel].origin == self.index
-        exempt_epochs = 0, self.canceled_handovers.get(channel), self.deferred_handovers.get(channel)
-        is_handing_over = assignment.handover_epoch not in exempt_epochs
-        return assignment.node == self.index and not (is_handing_over or self.is_channel_closed(channel))
-
-    def is_channel_closed(self, channel: int) -> bool:
-        """Return whether a publisher of `channel` stands by at this origin because of its drain."""
-        return self.is_drained and self.get_assignment(channel).is_closed
+        return assignment.node == self.index and assignment.switchover is None
 
     def get_descriptor(self, channel: int) -> Descriptor:
         return self._descriptors.get(channel) or compute_declared_descriptor(self.directory.channels[channel])
@@ -299,20 +318,42 @@ class NodePlan:
         channels = {index for index, (old, new) in pairs if old.origin != new.origin or old.origin in stale.nodes}
         channels.update(self._assignments, (each for each in snapshot.origin_assignments if each < len(old_channels)))
         for channel in channels - stale.channels.keys():
-            old = self.get_assignment(channel)
+            old = self.get_planned_assignment(channel)
             new = snapshot.origin_assignments.get(channel) or OriginAssignment(directory.channels[channel].origin)
             is_same = (new.node, new.epoch) == (old.node, old.epoch) and old.node not in stale.nodes
-            if new.epoch <= epoch and not (is_same and old.handover_epoch in (0, new.handover_epoch)):
+            if new.epoch <= epoch and not is_same:
                 self.assignment_conflicts[channel] = epoch
-        self._assignments = {}
+        for channel in (self._assignments.keys() - snapshot.origin_assignments.keys()) | stale.channels.keys():
+            for table in (self._assignments, self._planned_assignments, self.former_trees):
+                table.pop(channel, None)
 
-    def _update_assignment_conflicts(self, epoch: int) -> None:
-        """The plan's origin may be behind the lost one's sequence numbers, so it pauses as in a handover."""
+    def _find_former_trees(self, update: NodeUpdate) -> dict[int, FormerTree]:
+        """Return the trees that the new switchovers of `update` replace, where this node has held their assignments.
+
+        A process that starts during a switchover has none, because an earlier one may have completed it.
+        """
+        former_trees = {}
+        for channel, assignment in update.origin_assignments.items():
+            if assignment.switchover and channel < len(self.directory.channels) and channel not in self.former_trees:
+                held, switchover = self.get_assignment(channel), assignment.switchover
+                is_held = (held.node, held.epoch) == (switchover.predecessor, switchover.predecessor_epoch)
+                if is_held and channel not in self.assignment_conflicts:
+                    former_trees[channel] = FormerTree(held, self.get_parents(channel))
+        return former_trees
+
+    def _apply_assignments(self, update: NodeUpdate, former_trees: dict[int, FormerTree]) -> None:
+        for channel, assignment in update.origin_assignments.items():
+            old, self._planned_assignments[channel] = self._planned_assignments.get(channel), assignment
+            is_same = old is not None and (old.node, old.epoch) == (assignment.node, assignment.epoch)
+            if channel in former_trees and self.channel_epochs.get(channel) != update.epoch:
+                self.former_trees[channel] = former_trees[channel]
+                self._assignments[channel] = former_trees[channel].assignment
+            elif not is_same or (assignment.switchover is None and channel not in self.former_trees):
+                self.former_trees.pop(channel, None)
+                self._assignments[channel] = assignment
         for channel, lost_epoch in list(self.assignment_conflicts.items()):
-            if (assignment := self.get_assignment(channel)).epoch > lost_epoch:
+            if self.get_assignment(channel).epoch > lost_epoch:
                 del self.assignment_conflicts[channel]
-            else:
-                self._assignments[channel] = msgspec.structs.replace(assignment, handover_epoch=epoch)
 
     def _load_directory(self, directory: Directory) -> None:
         self.directory = directory

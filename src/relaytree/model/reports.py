@@ -75,16 +75,12 @@ class NodeReport(msgspec.Struct, omit_defaults=True, tag=True, gc=False):
     stalled_channels: tuple[int, ...] = ()
     # Set by the frontend for an origin that may be of release 0.1.0, which has no `published_channels`.
     omits_publishers: bool = False
-    # Set by the frontend for an origin that applies `OriginAssignment.is_closed`, which earlier releases ignore.
-    supports_closed_channels: bool = False
     # Set by a planner whose log has skipped `epoch`.
     is_epoch_lost: bool = False
-    # Origins only: the offered channels whose publisher here will send a keyframe when a handover would end.
-    accepted_handovers: list[int] = []
-    # Origins only: the last frame of each channel that the node hands over, once that frame has reached every edge.
+    # Origins only: the predecessor's last frame, by channel with a running switchover from or to the node.
     final_sequences: dict[int, int] = {}
-    # The keys of `final_sequences` that the node publishes again, because no epoch completed their handovers in time.
-    canceled_handovers: tuple[int, ...] = ()
+    # Origins only: the running switchovers that this process cannot complete.
+    failed_switchovers: tuple[int, ...] = ()
     # The keys of `NodePlan.assignment_conflicts`. Each of these channels requires an assignment after `epoch`.
     conflicting_channels: tuple[int, ...] = ()
     # The node sheds streams or stalls, because it lacks bandwidth or CPU time.

@@ -263,9 +263,6 @@ class DataPlane(Protocol):
     def report_input(self, channel: int, descriptor: Descriptor, is_flowing: bool) -> None:
         """Set the channel's entries of `NodeReport.descriptors` and `NodeReport.published_channels`."""
 
-    def accept_handover(self, channel: int) -> None:
-        """Add the channel to `NodeReport.accepted_handovers`, until its handover is no longer offered."""
-
     # Control connection.
 
     def apply_update(self, update: NodeUpdate) -> None:

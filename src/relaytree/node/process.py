@@ -5,16 +5,17 @@ import contextlib
 import gc
 import os
 import signal
+from collections.abc import Callable
+from functools import partial
 from typing import Any
 
 import structlog
 import uvloop
 
 from relaytree.node.control.client import run_control_connection
-from relaytree.node.control.handover_cancellations import HandoverCancellations
-from relaytree.node.control.keyframe_polls import KeyframePolls
 from relaytree.node.control.peers import PeerService
 from relaytree.node.control.standby_publishers import StandbyPublishers
+from relaytree.node.control.switchover_requests import SwitchoverRequests
 from relaytree.node.io.transport import NetworkNode
 from relaytree.node.server import serve_api
 from relaytree.runtime.config import ProcessOptions, load_config, load_process_config
@@ -30,7 +31,7 @@ _logger = structlog.get_logger()
 
 
 def run_node(options: ProcessOptions) -> None:
-    """Run until SIGTERM or SIGINT. An edge first waits for its children to move; a second signal ends that wait."""
+    """Run until SIGTERM or SIGINT. A node first waits for its channels to move; a second signal ends that wait."""
     configure_logging(options.name)
     with contextlib.closing(EventLog(options.event_log_path, options.name)) as event_log:
         uvloop.run(serve_node(options, event_log))
@@ -70,23 +71,25 @@ async def serve_node(options: ProcessOptions, event_log: EventLog) -> None:
             control_tasks.append(tasks.create_task(api.redirect_notices.exchange_notices(peers)))
         if process_config.role == "origin":
             control_tasks.append(tasks.create_task(StandbyPublishers(node, peers).run()))
-            control_tasks.append(tasks.create_task(HandoverCancellations(node, peers).run()))
-            control_tasks.append(tasks.create_task(KeyframePolls(node, peers, api.predict_standby_keyframes).run()))
+            requests = SwitchoverRequests(node.plan, node.switchovers, peers, api.schedule_switchover)
+            control_tasks.append(tasks.create_task(requests.run()))
         gc.set_threshold(GC_THRESHOLD)
         gc.freeze()  # Later collections skip the imported modules, which take 40 ms to traverse.
         _logger.info("node_started", listen_address=options.listen_address, http_address=options.http_address)
         await signal_received.wait()
         signal_received.clear()
-        if process_config.role == "edge":  # No other node can replace an origin.
-            await _drain_node(node, signal_received)
+        count_remaining: Callable[[], int] = node.count_child_subscriptions
+        if process_config.role == "origin":
+            count_remaining = partial(node.switchovers.count_unfinished_channels, node.state.clock())
+        await _drain_node(node, count_remaining, signal_received)
         for task in control_tasks:
             task.cancel()
 
 
-async def _drain_node(node: NetworkNode, signal_received: asyncio.Event) -> None:
+async def _drain_node(node: NetworkNode, count_remaining: Callable[[], int], signal_received: asyncio.Event) -> None:
     node.start_draining()
     _logger.info("node_draining", child_subscription_count=node.count_child_subscriptions())
-    while node.count_child_subscriptions() and not signal_received.is_set():
+    while count_remaining() and not signal_received.is_set():
         await asyncio.sleep(DRAIN_POLL_INTERVAL_S)
     _logger.info("node_stopping", child_subscription_count=node.count_child_subscriptions())
 

@@ -41,7 +41,7 @@ class NodeApi:
         server.confirm_error = partial(confirm_error, data_plane.plan, self.confirmations)
         check_token = partial(check_missed_revocation, self.confirmations, server.was_token_revoked)
         self._publishing = publishing = PublishingService(data_plane, check_token)
-        self.predict_standby_keyframes = publishing.predict_standby_keyframes
+        self.schedule_switchover = publishing.schedule_switchover
         pool.create_protocol = self._create_protocol = partial(StreamProtocol, server, self._open_stream)
         pool.requests.record_work = data_plane.record_deferrable_work
         self._recent_failures = RecentFailures()

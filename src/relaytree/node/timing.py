@@ -69,12 +69,6 @@ LATE_REFUSAL_DELAY_S = RECOVERY_BOUND_S / 2
 
 # A takeover waits for a keyframe that is due within this time. A replay from the previous one would take as long.
 MAX_KEYFRAME_WAIT_S = RECOVERY_BOUND_S / 4
-# A handover takes the channel's delay bound and two epochs. This allows for the epochs.
-HANDOVER_LEAD_S = RECOVERY_BOUND_S / 4
-# The same as `MAX_KEYFRAME_WAIT_S` after a handover, which can end a whole lead before its keyframe.
-MAX_HANDOVER_KEYFRAME_WAIT_S = HANDOVER_LEAD_S + MAX_KEYFRAME_WAIT_S
-# The successor may accept a handover up to this much later than that lead requires.
-ACCEPTANCE_WINDOW_S = HANDOVER_LEAD_S / 5
 
 # Overload. See journal/overload.md.
 

@@ -86,7 +86,7 @@ class PlanningEngine:
         """Continue from `saved_plan`, which is `create_empty_plan(topology)` for a new cluster."""
         self.plan = saved_plan
         self._settings, self._strategy = settings or PlannerSettings(), strategy or Strategy()
-        self._failover = OriginFailover(saved_plan.origin_assignments)
+        self._failover = OriginFailover(saved_plan)
         self._retired_edges: set[int] = set()  # Retiring in the plan, and no further channel can leave them.
         self._planner = self._create_planner(compute_target_topology(saved_plan))
         self._topology_epoch = saved_plan.epoch  # The first epoch of the planner's topology, or a later one.
@@ -155,7 +155,7 @@ class PlanningEngine:
             self._has_origin_report |= self._failover.record_report(report, self.plan)
         if self._failover.record_conflicts(report) | self._failover.record_shedding(report):
             self._invalidate_availability()
-        if report.is_draining != (node in self._draining_nodes):
+        if state.nodes["is_edge"][node] and report.is_draining != (node in self._draining_nodes):
             self._draining_nodes ^= {node}
             self._invalidate_availability()
         self.set_floors(node, {target: rate for target, rate in report.floor_kbps.items() if 0 <= target < node_count})
@@ -264,12 +264,13 @@ class PlanningEngine:
         """Replace the operator's directives. The fields that the planner sets are ignored."""
         if directives != self._directives:
             self._directives = directives
+            self._failover.closed_origins &= directives.drained_nodes
             self._invalidate_availability()
         self._planner.evacuation.restart_passes()  # An operator repeats a drain to try it again.
 
-    def close_channels(self, channels: Sequence[int]) -> None:
-        """Set `OriginAssignment.is_closed` of these idle channels."""
-        self._failover.close_channels(self._planner.network.topology, channels)
+    def close_origins(self, origins: Iterable[int]) -> None:
+        """Add those of `origins` to `Directives.closed_origins` that are still drained and publish no channel."""
+        self._failover.close_origins(self.plan, self._directives.drained_nodes.intersection(origins))
         self._invalidate_availability()
 
     def get_drain_progress(self) -> DrainProgress:
@@ -317,9 +318,9 @@ class PlanningEngine:
     def set_successor_status(self, status: SuccessorStatus) -> None:
         self._has_origin_report |= self._failover.record_successor_status(status)
 
-    def find_handover_trunks(self) -> frozenset[tuple[int, int]]:
-        """Return the idle trunks whose probes the offered and running handovers wait for."""
-        return self._failover.find_handover_trunks()
+    def find_switchover_trunks(self) -> frozenset[tuple[int, int]]:
+        """Return the idle trunks whose probes the offered and running switchovers wait for."""
+        return self._failover.find_switchover_trunks()
 
     def request_epoch(self) -> None:
         """Make the next `compute_plan` return an epoch, even if nothing changes."""
@@ -392,6 +393,7 @@ class PlanningEngine:
         planner.reconciler.remove_excess_overlaps()
         self._is_renewal_due |= planner.demand.growth.pop_release(planner.demand.session_duration_s, now_s)
         is_renewing = self._update_headroom(now_s) and self._is_renewal_due
+        is_renewing &= not self._failover.has_running_switchover()  # Its former tree has only leases.
         if is_renewing:
             self._renewed_pair_count, self._is_renewal_due = planner.demand.pair_count, False
             self._surge_moved_count = 0
@@ -426,7 +428,7 @@ class PlanningEngine:
             self._may_migrate = False
 
     def _remove_retired_origins(self, now_s: float) -> None:
-        """A new topology takes long to plan, so it waits until the last handover's streams run again."""
+        """A new topology takes long to plan, so it waits until the last switchover's streams run again."""
         if (
             self._retiring_origins
             and self.plan.epoch >= self._topology_epoch
@@ -486,13 +488,14 @@ class PlanningEngine:
             yield -math.inf, evacuation_cause
         yield self._relief.get_deadline_s(), Cause.BLOCKED
         yield self._unadmitted_pairs.get_deadline_s(), Cause.BLOCKED
+        yield self._failover.get_deadline_s(), Cause.AVAILABILITY
         yield planner.slow_links.get_deadline_s(), Cause.AVAILABILITY
 
     def _count_unserved_pairs(self) -> int:
         return int(self._planner.network.state.channels["unserved_count"].sum())
 
     def _get_origin_inputs(self) -> OriginInputs:
-        drained_nodes = self._directives.drained_nodes | self._draining_nodes
+        drained_nodes = self._directives.drained_nodes | self._failover.list_stopping_origins()
         return OriginInputs(self._planner, self.plan, self._lost_nodes, self._lost_trunks, drained_nodes)
 
     def _iterate_full_plan(self) -> Iterator[None]:
@@ -618,7 +621,7 @@ class PlanningEngine:
         if self._failover.update_working_origins(self._get_origin_inputs()):
             self._is_availability_stale, self._waiting_epoch = True, self.plan.epoch + 1
             self._update_availability(now_s)
-        self._has_origin_report |= self._failover.has_new_origins(self.plan)
+        self._has_origin_report |= self._failover.has_new_assignments(self.plan)
 
     def _settle_surges(self, now_s: float) -> None:
         router = self._planner.router
@@ -721,6 +724,7 @@ class PlanningEngine:
             planner.floors.compute_floors_kbps(self._floor_kbps),
         )
         planner.events.lower_join_limits(links)
+        self._failover.update_readiness(self._get_origin_inputs())
         self._has_unreleased_links = bool((links["reserved_kbps"] > links["limit_kbps"]).any())
         base = old_plan if epoch > self._topology_epoch else create_empty_plan(topology)
         routes, local_trees = encode_routes(state, base, np.flatnonzero(state.channels["is_changed"]).astype(np.int32))
@@ -743,6 +747,7 @@ class PlanningEngine:
             msgspec.structs.replace(
                 self._directives,
                 capacity_change=capacity_change,
+                closed_origins=self._failover.closed_origins,
                 transferred_channels=() if transfer is None else transfer.list_switching_channels(epoch),
                 are_events_early=planner.events.is_early,
             ),

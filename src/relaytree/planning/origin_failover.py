@@ -1,9 +1,7 @@
 """Selects each channel's active origin from the origins' reports, and from the viewers that each of them can serve."""
 
-import math
 from collections.abc import Iterable, Mapping, Set
 from functools import cache, partial
-from itertools import filterfalse
 from typing import NamedTuple
 
 import numpy as np
@@ -19,16 +17,16 @@ from relaytree.model.origin_assignment import (
 )
 from relaytree.model.plan import Plan, compute_pair_keys, compute_table_keys
 from relaytree.model.reports import NodeReport
-from relaytree.model.topology import DEFAULT_DELAY_BOUND_MS, Topology
+from relaytree.model.topology import Topology
 from relaytree.planning.failures.slow_links import MIN_RETENTION_S
 from relaytree.planning.origin_moves import (
     MoveCondition,
-    compute_tree_delay_ms,
     find_long_links,
-    find_tree_trunks,
+    is_lossless,
     move_channels,
     try_moves,
 )
+from relaytree.planning.origin_switchovers import SwitchoverPlanner, list_running_switchovers
 from relaytree.planning.planner import Planner
 from relaytree.planning.routing.refusals import find_unserved_pairs
 from relaytree.planning.tables.network import Network
@@ -38,9 +36,8 @@ from relaytree.planning.tables.state import NO_LINK, WATCHED
 _MAX_TRIAL_BRANCH_COUNT = 50_000
 # Longer than the time after which the plan tries a slow trunk again.
 _RETURN_DELAY_S = 2 * MIN_RETENTION_S
-# A new link takes five times its delay until its first grant. From this delay on, that does not fit a handover's pause.
-_MIN_EARLY_LINK_DELAY_MS = 40.0
-# The same for a failover. The epoch of its early links precedes the verdict, so its step must be short.
+# A new link takes five times its delay until its first grant. From this delay on, it is connected before a failover.
+# The epoch of such early links precedes the verdict, so its step must be short.
 _MIN_FAILOVER_LINK_DELAY_MS, _MAX_FAILOVER_LINK_BRANCH_COUNT = 100.0, 5_000
 _EARLY_LINK_KBPS = 200  # It has to cover only heartbeats, but a smaller reservation takes longer to release.
 
@@ -53,10 +50,6 @@ class OriginInputs(NamedTuple):
     lost_nodes: Set[int]
     lost_trunks: Set[tuple[int, int]]
     drained_nodes: Set[int]
-
-
-def _is_lossless(_channel: int, was_served: NDArray[np.bool_], is_served: NDArray[np.bool_]) -> bool:
-    return not (was_served & ~is_served).any()
 
 
 def _is_report_current(report: NodeReport, plan: Plan) -> bool:
@@ -82,6 +75,17 @@ def _is_cut_off(planner: Planner, channel: int, origin: int) -> bool:
     return bool(len(delays_ms) and delays_ms.min() > planner.network.state.channels["delay_bound_ms"][channel])
 
 
+def _derive_closed_origins(plan: Plan) -> frozenset[int]:
+    """Return the drained origins of the channels with `was_closed`, except those that another channel is active at."""
+    closed_origins, active_origins = set[int | None](), set[int]()
+    for index, channel in enumerate(plan.topology.channels):
+        if index in plan.origin_assignments and plan.origin_assignments[index].was_closed:
+            closed_origins |= {channel.origin, channel.backup_origin, plan.get_active_origin(index)}
+        elif not channel.is_removed:
+            active_origins.add(plan.get_active_origin(index))
+    return plan.directives.drained_nodes.intersection(closed_origins) - active_origins
+
+
 def _try_failover(planner: Planner, successors: Mapping[int, int]) -> set[tuple[int, int]]:
     """Return the long links that the channels would use from `successors`."""
     links: set[tuple[int, int]] = set()
@@ -95,8 +99,12 @@ def _try_failover(planner: Planner, successors: Mapping[int, int]) -> set[tuple[
 
 
 class OriginFailover:
-    def __init__(self, assignments: dict[int, OriginAssignment]) -> None:
-        self.assignments = assignments  # Replaced, never modified, because plans share it.
+    def __init__(self, saved_plan: Plan) -> None:
+        self.assignments = saved_plan.origin_assignments  # Replaced, never modified, because plans share it.
+        self.closed_origins = saved_plan.directives.closed_origins
+        if any(assignment.was_closed for assignment in self.assignments.values()):
+            self.closed_origins = _derive_closed_origins(saved_plan)
+            self.assignments = {index: replace(old, was_closed=False) for index, old in self.assignments.items()}
         self._reports: dict[int, NodeReport] = {}  # By origin.
         self._published_channels: dict[int, frozenset[int]] = {}
         self._stalled_channels: dict[int, frozenset[int]] = {}
@@ -107,29 +115,33 @@ class OriginFailover:
         self._conflicting_channels: set[int] = set()
         self._shed_sources: dict[int, tuple[int, ...]] = {}  # By reporting node.
         self._return_times_s: dict[int, float] = {}  # By channel: until when a shortage does not move it again.
-        self._successor_status = SuccessorStatus()
-        # By channel with an offered or running handover: the idle trunks that the successor's routes use.
-        self._handover_trunks: dict[int, set[tuple[int, int]]] = {}
-        self._handover_links: dict[int, set[tuple[int, int]]] = {}  # The same for the long links, by node indexes.
-        self._failover_links: dict[int, set[tuple[int, int]]] = {}  # The same by active origin that misses its pings.
-        self._accepted_channels: dict[int, set[int]] = {}  # By origin.
+        self._unresponsive_origins: frozenset[int] = frozenset()
+        # By active origin that misses its pings: the long links that its successors' routes use, by node indexes.
+        self._failover_links: dict[int, set[tuple[int, int]]] = {}
+        self._switchovers = SwitchoverPlanner()
 
     def record_successor_status(self, status: SuccessorStatus) -> bool:
         """Record `status`, and return whether it can change an assignment."""
-        old_status, self._successor_status = self._successor_status, status
-        return status.unresponsive_origins != old_status.unresponsive_origins
+        old_status = self._unresponsive_origins, self._switchovers.verified_trunks
+        self._unresponsive_origins, self._switchovers.verified_trunks = status
+        return status != old_status
 
-    def find_handover_trunks(self) -> frozenset[tuple[int, int]]:
-        """Return the trunks that handovers require in `SuccessorStatus.verified_trunks`."""
-        self._handover_trunks = {
-            index: trunks for index, trunks in self._handover_trunks.items() if self._is_moving(index)
-        }
-        return frozenset[tuple[int, int]]().union(*self._handover_trunks.values())
+    def find_switchover_trunks(self) -> frozenset[tuple[int, int]]:
+        """Return the trunks that switchovers require in `SuccessorStatus.verified_trunks`."""
+        return frozenset[tuple[int, int]]().union(*self._switchovers.idle_trunks.values())
+
+    def get_deadline_s(self) -> float | None:
+        return self._switchovers.get_deadline_s()
+
+    def has_running_switchover(self) -> bool:
+        return any(assignment.switchover for assignment in self.assignments.values())
+
+    def list_stopping_origins(self) -> set[int]:
+        return {node for node, report in self._reports.items() if report.is_draining}
 
     def add_early_links(self, network: Network) -> NDArray[np.float64]:
         """Add the long links of the successors' routes. Return, by link, the rate that connects them before a pause."""
-        self._handover_links = {index: each for index, each in self._handover_links.items() if self._is_moving(index)}
-        pairs = sorted(set[tuple[int, int]]().union(*self._handover_links.values(), *self._failover_links.values()))
+        pairs = sorted(set[tuple[int, int]]().union(*self._failover_links.values()))
         sources, targets = np.array(pairs, np.uint16).reshape(-1, 2).T
         if (is_new := network.state.link_indexes[sources, targets] == NO_LINK).any():
             network.add_links(sources[is_new], targets[is_new])
@@ -137,19 +149,34 @@ class OriginFailover:
         rates_kbps[network.state.link_indexes[sources, targets]] = _EARLY_LINK_KBPS
         return rates_kbps
 
-    def _is_moving(self, index: int) -> bool:
-        return (each := self.assignments.get(index)) is not None and bool(each.is_offered or each.handover_epoch)
+    def update_readiness(self, inputs: OriginInputs) -> bool:
+        """Set `Switchover.is_ready` from the latest limits and probes, and return whether that changes any."""
+        self._store_changes(changes := self._switchovers.update_readiness(inputs.planner, self.assignments))
+        return bool(changes)
 
-    def _has_unverified_trunks(self, index: int) -> bool:
-        if (verified_trunks := self._successor_status.verified_trunks) is None:
-            return False
-        if index in self._handover_trunks:
-            return not self._handover_trunks[index] <= verified_trunks
-        # An earlier leader made the offer, and verified the trunks if the handover has begun.
-        return index in self.assignments and self.assignments[index].is_offered
+    def _list_offered_channels(self) -> list[int]:
+        return [index for index, assignment in self.assignments.items() if assignment.is_offered]
 
     def _has_untried_offers(self) -> bool:
-        return any(each.is_offered and index not in self._handover_trunks for index, each in self.assignments.items())
+        return any(index not in self._switchovers.idle_trunks for index in self._list_offered_channels())
+
+    def _find_ready_offers(self, inputs: OriginInputs) -> dict[int, int]:
+        """Return the successors of the offered channels whose switchovers may begin.
+
+        The tables omit the former trees of running switchovers, so new ones wait for those. Both origins must hold the
+        present assignment.
+        """
+        if self.has_running_switchover() or list_running_switchovers(inputs.plan.origin_assignments):
+            return {}
+        return {
+            index: successor
+            for index, successor in self._find_successors(inputs, self._list_offered_channels()).items()
+            if not self._switchovers.has_unverified_trunks(index)
+            and all(
+                node in self._reports and self._reports[node].epoch >= self.assignments[index].epoch
+                for node in (self.assignments[index].node, successor)
+            )
+        }
 
     def record_shedding(self, report: NodeReport) -> bool:
         """Record `report.shed_sources` of any node, and return whether it has newly shed streams of an origin."""
@@ -172,8 +199,7 @@ class OriginFailover:
             if (index := self._conflicting_channels.pop()) < len(topology.channels):
                 current = self.assignments.get(index) or OriginAssignment(topology.channels[index].origin)
                 changes[index] = OriginAssignment(current.node, epoch, is_origin_pending=current.is_origin_pending)
-        if changes:
-            self.assignments = self.assignments | changes
+        self._store_changes(changes)
 
     def record_report(self, report: NodeReport, plan: Plan) -> bool:
         """Record an origin's report, and return whether it can change an assignment."""
@@ -183,25 +209,20 @@ class OriginFailover:
             (self._published_channels[report.node], self._stalled_channels[report.node]) if was_current else None
         )
         self._reports[report.node] = report
-        if report.is_epoch_lost:
-            self._reopen_channels(report)
         channels = frozenset(report.published_channels), frozenset(report.stalled_channels)
         self._published_channels[report.node], self._stalled_channels[report.node] = channels
-        # An acceptance that waited for a probe would miss its keyframe, so the successor must repeat it.
-        self._accepted_channels[report.node] = set(filterfalse(self._has_unverified_trunks, report.accepted_handovers))
-        return channels != old_channels or bool(report.final_sequences or report.accepted_handovers)
+        if report.is_epoch_lost and self._is_publishing(plan, report.node):  # A lost epoch may have undrained it.
+            self.closed_origins -= {report.node}
+        is_stop_changed = report.is_draining != (old_report is not None and old_report.is_draining)
+        is_switching = bool(self._switchovers.idle_trunks) or self.has_running_switchover()
+        return channels != old_channels or is_stop_changed or is_switching or report.is_epoch_lost
 
-    def _reopen_channels(self, report: NodeReport) -> None:
-        """A lost epoch may have let the origin of `report` start these closed channels."""
-        if changes := {
-            index: replace(each, is_closed=False)
-            for index in (*report.published_channels, *report.stalled_channels)
-            if (each := self.assignments.get(index)) is not None and each.is_closed and each.node == report.node
-        }:
-            self.assignments = self.assignments | changes
+    def _is_publishing(self, plan: Plan, origin: int) -> bool:
+        indexes = (*self._published_channels.get(origin, ()), *self._stalled_channels.get(origin, ()))
+        return any(index < len(plan.topology.channels) and plan.get_active_origin(index) == origin for index in indexes)
 
     def keep_active_origins(self, old_topology: Topology, topology: Topology) -> None:
-        """Let a channel whose `origin` differs in `topology` stay at the old one, until it can be handed over."""
+        """Let a channel whose `origin` differs in `topology` stay at the old one, until its switchover."""
         changes = {}
         for index, (old, new) in enumerate(zip(old_topology.channels, topology.channels, strict=False)):
             if old.origin != new.origin or index in self.assignments:
@@ -211,30 +232,28 @@ class OriginFailover:
                 changes[index] = replace(current, is_origin_pending=is_pending)
         self.assignments = self.assignments | changes
 
-    def close_channels(self, topology: Topology, indexes: Iterable[int]) -> None:
-        self.assignments = self.assignments | {
-            index: replace(
-                self.assignments.get(index) or OriginAssignment(topology.channels[index].origin), is_closed=True
-            )
-            for index in indexes
+    def close_origins(self, plan: Plan, origins: Iterable[int]) -> None:
+        self.closed_origins |= {
+            origin for origin in origins if origin in plan.lost_nodes or not self._is_publishing(plan, origin)
         }
 
     def allow_retry(self) -> None:
         """Let the next `update_working_origins` repeat the trials that have failed."""
         self._is_retry_due = True
 
-    def has_new_origins(self, plan: Plan) -> bool:
-        """Return whether the epoch after `plan` assigns a channel anew, so that a later one may offer it."""
-        return self.assignments is not plan.origin_assignments and any(
-            each.epoch > plan.epoch for each in self.assignments.values()
-        )
+    def has_new_assignments(self, plan: Plan) -> bool:
+        """Return whether the epoch after `plan` changes an assignment, so that a later one may begin a switchover."""
+        return self.assignments is not plan.origin_assignments and self.assignments != plan.origin_assignments
 
     def is_update_due(self, inputs: OriginInputs) -> bool:
         """Return whether the origins' reports can change an assignment."""
         has_new_suspects = self._find_likely_failovers(inputs).keys() != self._failover_links.keys()
         return (
             has_new_suspects
+            or self.closed_origins != inputs.plan.directives.closed_origins
+            or self.update_readiness(inputs)
             or self._has_untried_offers()
+            or bool(self._find_ready_offers(inputs))
             or bool(self._find_changes(inputs) or self._find_cut_off_channels(inputs).keys() - self._tried_channels)
         )
 
@@ -244,7 +263,7 @@ class OriginFailover:
         changes = {index: each for index, each in all_changes.items() if not self._is_sending(inputs, index)}
         self._has_other_changes |= len(changes) < len(all_changes)
         if changes:
-            self._store_changes(inputs, changes)
+            self._store_changes(changes)
             move_channels(inputs.planner, {index: each.node for index, each in changes.items()})
 
     def update_working_origins(self, inputs: OriginInputs) -> bool:
@@ -256,7 +275,8 @@ class OriginFailover:
         self._update_limited_channels(inputs)
         self._has_other_changes |= self._has_untried_offers()
         if self._has_other_changes or self._is_retry_due or self._limited_channels != old_limited_channels:
-            has_moved |= self._advance_handovers(inputs)
+            has_moved |= self._update_assignments(inputs)
+        has_moved |= self._begin_switchovers(inputs)
         self._is_retry_due = self._has_other_changes = False
         self._failover_links = {
             origin: self._failover_links[origin]
@@ -268,7 +288,7 @@ class OriginFailover:
 
     def _find_likely_failovers(self, inputs: OriginInputs) -> dict[int, dict[int, int]]:
         """Return by unresponsive origin the successors of its served channels, if the network has long trunks."""
-        state, origins = inputs.planner.network.state, self._successor_status.unresponsive_origins - inputs.lost_nodes
+        state, origins = inputs.planner.network.state, self._unresponsive_origins - inputs.lost_nodes
         if not origins or state.channels["branch_count"].sum() > _MAX_FAILOVER_LINK_BRANCH_COUNT:
             return {}
         if not (state.hops["is_usable"] & (state.hops["delay_ms"] >= _MIN_FAILOVER_LINK_DELAY_MS)).any():
@@ -287,59 +307,39 @@ class OriginFailover:
         """`fields` replace those of the active origin."""
         current = self._get_assignment(inputs, index)
         is_lost = node in inputs.lost_nodes or inputs.planner.network.topology.nodes[node].is_removed
-        report, has_publisher, final_sequence, has_accepted = self._reports.get(node), None, None, False
+        report, has_publisher, final_sequence, has_failed = self._reports.get(node), None, None, False
         may_resume = False
         if report is not None and _is_report_current(report, inputs.plan):
             has_publisher = index in self._published_channels[node]
             may_resume = has_publisher or index in self._stalled_channels[node]
             may_resume &= not (is_lost and _is_loss_final(inputs, index, node))
-            has_accepted = index in self._accepted_channels[node] and not self._has_unverified_trunks(index)
-            final_sequence = report.final_sequences.get(index) if report.epoch >= current.handover_epoch else None
+            if report.epoch >= current.epoch:
+                final_sequence, has_failed = report.final_sequences.get(index), index in report.failed_switchovers
+        if node == current.node and self._switchovers.is_overdue(index, inputs.planner.editor.now_s):
+            has_failed |= self._switchovers.has_unverified_trunks(index)
         # Its report may be old. Streams that a fault has interrupted have no better alternative.
         is_interrupted = current.node in inputs.lost_nodes or fields.get("is_failing")
-        if node != current.node and node in self._successor_status.unresponsive_origins and not is_interrupted:
+        if node != current.node and node in self._unresponsive_origins and not is_interrupted:
             has_publisher = None
-        if current.is_closed and node in inputs.drained_nodes:
+        if node in self.closed_origins:
             has_publisher = may_resume = False
         fields = {"is_limited": index in self._limited_channels, "is_required": current.is_blocked, **fields}
-        fields["has_canceled_handover"] = report is not None and index in report.canceled_handovers
-        fields["has_unverified_trunks"] = self._has_unverified_trunks(index)
-        values = is_lost, node in inputs.drained_nodes, has_publisher, final_sequence, has_accepted
+        fields["is_responsive"] = node not in self._unresponsive_origins
+        values = is_lost, node in inputs.drained_nodes, has_publisher, final_sequence, has_failed
         return OriginState(*values, may_resume=may_resume, **fields if node == current.node else {})
 
     def _is_sending(self, inputs: OriginInputs, index: int) -> bool:
         active = self._get_state(inputs, index, self._get_assignment(inputs, index).node, {})
         return not active.is_lost and active.has_publisher is not False
 
-    def _is_idle_with_drained_successor(self, inputs: OriginInputs, index: int) -> bool:
-        channel, active_origin = (
-            inputs.planner.network.topology.channels[index],
-            self._get_assignment(inputs, index).node,
-        )
-        origins = {active_origin, *(inputs.drained_nodes & {channel.origin, channel.backup_origin})}
-        if len(origins) == 1 or active_origin in inputs.drained_nodes:
-            return False
-        states = [
-            self._get_state(inputs, index, node, {})
-            for node in origins
-            if node == active_origin or node not in inputs.lost_nodes
-        ]
-        return all(each.has_publisher is False and not (each.may_resume or each.is_lost) for each in states)
-
     def _select_assignment(self, inputs: OriginInputs, index: int, **fields: bool) -> OriginAssignment:
         channel, current = inputs.planner.network.topology.channels[index], self._get_assignment(inputs, index)
-        if current.is_closed:
-            is_started = self._get_state(inputs, index, current.node, {}).has_publisher
-            if is_started or inputs.drained_nodes.isdisjoint({current.node, channel.origin, channel.backup_origin}):
-                current = replace(current, is_closed=False)
-        elif self._is_idle_with_drained_successor(inputs, index):
-            current = replace(current, is_closed=True)
-        # One epoch may end a handover or begin one, but not both.
-        if current.epoch > inputs.plan.epoch and self._is_sending(inputs, index):
+        # One epoch changes a working origin at most once.
+        if current.epoch > inputs.plan.epoch and (current.switchover or self._is_sending(inputs, index)):
             return current
         get_state = cache(partial(self._get_state, inputs, index, fields=fields))
         assignment = select_assignment(channel, current, get_state, inputs.plan.epoch + 1)
-        is_failover = assignment.node != current.node and not current.handover_epoch
+        is_failover = assignment.node != current.node and assignment.is_failover
         # A silent publisher may resume before the streams end.
         if is_failover and not get_state(current.node).is_lost and _is_cut_off(inputs.planner, index, assignment.node):
             return current
@@ -366,7 +366,7 @@ class OriginFailover:
 
     def _list_unsettled_channels(self, inputs: OriginInputs) -> list[int]:
         """Return the channels with another origin, except those that stay where they are whatever its state."""
-        topology, drained_nodes, indexes = inputs.planner.network.topology, inputs.drained_nodes, []
+        topology, indexes = inputs.planner.network.topology, []
         sent_channels = {
             node: self._published_channels[node]
             for node, report in self._reports.items()
@@ -377,36 +377,21 @@ class OriginFailover:
         for index, channel in enumerate(topology.channels):
             node = channel.origin
             if (current := self.assignments.get(index)) is not None:
-                is_moving = (
-                    current.handover_epoch or current.is_offered or current.is_blocked or current.is_origin_pending
-                )
-                if (
-                    is_moving
-                    or current.is_closed
-                    or (node := current.node) not in (channel.origin, channel.backup_origin)
-                ):
+                is_moving = current.switchover or current.is_offered or current.is_blocked or current.is_origin_pending
+                if is_moving or (node := current.node) not in (channel.origin, channel.backup_origin):
                     indexes.append(index)
                     continue
             is_sent = index in sent_channels.get(node, ()) and index not in self._limited_channels
-            may_change = (
-                index in published_channels or channel.origin in drained_nodes or channel.backup_origin in drained_nodes
-            )
-            if channel.backup_origin is not None and may_change and not is_sent:
+            if channel.backup_origin is not None and index in published_channels and not is_sent:
                 indexes.append(index)
         return indexes
 
-    def _store_changes(self, inputs: OriginInputs, changes: Mapping[int, OriginAssignment]) -> None:
-        network, assignments = inputs.planner.network, dict(self.assignments)
-        for index, assignment in changes.items():
-            assignments[index], bound_ms = assignment, network.topology.channels[index].delay_bound_ms
-            if (
-                assignment.is_offered or assignment.handover_epoch > inputs.plan.epoch
-            ) and bound_ms > DEFAULT_DELAY_BOUND_MS:
-                # The margin is for the edges whose paths the plan does not have: new ones, and those on a backup path.
-                delay_ms = compute_tree_delay_ms(network, index) + DEFAULT_DELAY_BOUND_MS
-                assignments[index] = replace(assignment, handover_delay_ms=math.ceil(min(delay_ms, bound_ms)))
+    def _store_changes(self, changes: Mapping[int, OriginAssignment]) -> None:
         if changes:
-            self.assignments = assignments
+            self.assignments = {**self.assignments, **changes}
+        for index, assignment in changes.items():
+            if not (assignment.is_offered or assignment.switchover):
+                self._switchovers.idle_trunks.pop(index, None)
 
     def _find_reachable_pairs(self, inputs: OriginInputs) -> tuple[dict[int, int], NDArray[np.intp], NDArray[np.intp]]:
         """Return successors by channel, and the channels and edges of the unserved pairs with a path from those."""
@@ -453,7 +438,8 @@ class OriginFailover:
             saved_count = counts[interrupted_edges[is_served[interrupted_edges]]].sum()
             return bool(saved_count > counts[was_served & ~is_served].sum() if was_served.any() else is_served.any())
 
-        return self._fail_over(inputs, {each: successors[each] for each in sorted(candidates)}, is_improved)
+        successors = {index: successors[index] for index in sorted(candidates)}
+        return self._fail_over(inputs, successors, is_improved)
 
     def _move_shed_channels(self, inputs: OriginInputs) -> set[int]:
         """Fail over from an origin whose children shed streams, if no route avoids the slow origin or trunk.
@@ -477,18 +463,18 @@ class OriginFailover:
         self._return_times_s |= dict.fromkeys(barred, now_s + _RETURN_DELAY_S)
         successors = self._find_successors(inputs, sorted(set(indexes) - barred), is_failing=True)
         successors = {index: node for index, node in successors.items() if node not in slowness.nodes | sources}
-        moved = self._fail_over(inputs, successors, _is_lossless)
+        moved = self._fail_over(inputs, successors, is_lossless)
         self._return_times_s |= dict.fromkeys(moved, now_s + MIN_RETENTION_S)
         return moved
 
     def _fail_over(self, inputs: OriginInputs, successors: Mapping[int, int], condition: MoveCondition) -> set[int]:
         moved = try_moves(inputs.planner, successors, condition, is_kept=True)
-        self._store_changes(inputs, {each: self._select_assignment(inputs, each, is_failing=True) for each in moved})
+        self._store_changes({index: self._select_assignment(inputs, index, is_failing=True) for index in moved})
         return moved
 
     def _update_limited_channels(self, inputs: OriginInputs) -> None:
         def is_extended(channel: int, was_served: NDArray[np.bool_], is_served: NDArray[np.bool_]) -> bool:
-            return _is_lossless(channel, was_served, is_served) and bool(is_served.sum() > was_served.sum())
+            return is_lossless(channel, was_served, is_served) and bool(is_served.sum() > was_served.sum())
 
         successors = self._find_cut_off_channels(inputs)
         untried = {index: node for index, node in successors.items() if index not in self._tried_channels}
@@ -496,36 +482,34 @@ class OriginFailover:
         self._limited_channels |= try_moves(inputs.planner, untried, is_extended, is_kept=False)
         self._tried_channels = set(successors)
 
-    def _advance_handovers(self, inputs: OriginInputs) -> bool:
-        """Offer and complete the handovers that end no viewer's stream. Return whether a channel moved."""
+    def _update_assignments(self, inputs: OriginInputs) -> bool:
+        """End switchovers, and offer those that end no viewer's stream. Return whether a channel moved."""
         changes = self._find_changes(inputs, **{"is_required": False} if self._is_retry_due else {})
-        old = {index: self._get_assignment(inputs, index) for index in changes}
-        origins = {index: each.node for index, each in changes.items() if each.node != old[index].node}
-        completed = {index: node for index, node in origins.items() if self._is_sending(inputs, index)}
-        blocked = completed.keys() - try_moves(inputs.planner, completed, _is_lossless, is_kept=True)
-        if failovers := {index: node for index, node in origins.items() if index not in completed}:
-            move_channels(inputs.planner, failovers)
-        assignments = self.assignments | changes
-        offered = {index for index, each in assignments.items() if each.is_offered}
-        has_new_offer = any(index in offered and not old[index].is_offered for index in changes)
-        if has_new_offer or (offered and (self._is_retry_due or self._has_untried_offers())):
-            # The handovers that are under way need their capacity too.
-            indexes = [index for index, each in assignments.items() if each.is_offered or each.handover_epoch]
-            blocked |= self._try_handovers(inputs, self._find_successors(inputs, indexes), offered)
-        changes |= {index: self._select_assignment(inputs, index, is_required=True) for index in blocked}
-        self._store_changes(inputs, changes)
-        return bool(origins.keys() - blocked)
+        origins = {
+            index: assignment.node
+            for index, assignment in changes.items()
+            if assignment.node != self._get_assignment(inputs, index).node
+        }
+        if origins:
+            move_channels(inputs.planner, origins)
+        self._store_changes(changes)
+        if self._is_retry_due or self._has_untried_offers():
+            successors = self._find_successors(inputs, self._list_offered_channels())
+            self._block_offers(self._switchovers.try_offers(inputs.planner, successors))
+        return bool(origins)
 
-    def _try_handovers(self, inputs: OriginInputs, successors: Mapping[int, int], offered: Set[int]) -> set[int]:
-        """Record the trunks that the channels `offered` require. Return the channels that would lose a viewer."""
-        network = inputs.planner.network
-        used_trunks = {trunk for index in successors for trunk in find_tree_trunks(network, index)}
-        used_trunks |= {(target, source) for source, target in used_trunks}  # A child reports the cut of these.
+    def _begin_switchovers(self, inputs: OriginInputs) -> bool:
+        """Return whether a channel moved."""
+        if not (successors := self._find_ready_offers(inputs)):
+            return False
+        changes = self._switchovers.begin_switchovers(
+            inputs.planner, self.assignments, successors, inputs.plan.epoch + 1
+        )
+        self._store_changes(changes)
+        self._block_offers(() if changes else successors)
+        return bool(changes)
 
-        def check_move(channel: int, was_served: NDArray[np.bool_], is_served: NDArray[np.bool_]) -> bool:
-            if channel in offered:
-                self._handover_trunks[channel] = find_tree_trunks(network, channel) - used_trunks
-                self._handover_links[channel] = find_long_links(network, channel, _MIN_EARLY_LINK_DELAY_MS)
-            return _is_lossless(channel, was_served, is_served)
-
-        return successors.keys() - try_moves(inputs.planner, successors, check_move, is_kept=False)
+    def _block_offers(self, indexes: Iterable[int]) -> None:
+        self._store_changes(
+            {index: replace(self.assignments[index], is_offered=False, is_blocked=True) for index in indexes}
+        )

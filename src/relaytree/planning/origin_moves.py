@@ -19,6 +19,10 @@ MoveCondition = Callable[[int, NDArray[np.bool_], NDArray[np.bool_]], bool]
 _MAX_TRIAL_COUNT = 4
 
 
+def is_lossless(_channel: int, was_served: NDArray[np.bool_], is_served: NDArray[np.bool_]) -> bool:
+    return not (was_served & ~is_served).any()
+
+
 def set_active_origins(network: Network, origins: Mapping[int, int]) -> None:
     """Set the origins of channels that have no active branch. `origins` is by channel."""
     channels, nodes = list(origins), list(origins.values())
@@ -30,7 +34,7 @@ def set_active_origins(network: Network, origins: Mapping[int, int]) -> None:
 def move_channels(planner: Planner, origins: Mapping[int, int]) -> None:
     """Delete the trees of the channels whose origin changes, so that the next pass builds them from the new one.
 
-    The old branches need no overlap, because nodes close them when they adopt the epoch.
+    The old branches need no overlap, because no node receives a channel from two origins at once.
     """
     network = planner.network
     origins = {channel: node for channel, node in origins.items() if node != network.state.channels["origin"][channel]}
@@ -68,15 +72,21 @@ def try_moves(planner: Planner, origins: Mapping[int, int], condition: MoveCondi
 
 
 def compute_tree_delay_ms(network: Network, channel: int) -> float:
-    """Return the delay of the slowest path of `channel`, for a frame that waits as long as every link permits."""
+    """Return the delay of the slowest path of `channel`, without its queues."""
     state = network.state
     nodes = _find_active_edges(network, channel)
     parents, delays_ms = state.parents[channel, nodes], np.zeros(len(state.nodes))
     links = state.links[state.link_indexes[parents, nodes]]
-    hop_delays_ms = compute_hop_delay_ms(state.nodes, state.hops, links, links["queue_delay_ms"])
+    hop_delays_ms = compute_hop_delay_ms(state.nodes, state.hops, links, 0.0)
     while not np.array_equal(new_delays_ms := delays_ms[parents] + hop_delays_ms, delays_ms[nodes]):
         delays_ms[nodes] = new_delays_ms
     return float(delays_ms.max())
+
+
+def find_tree_links(network: Network, channel: int) -> NDArray[np.int32]:
+    """Return the link indexes of the active branches of `channel`."""
+    state, nodes = network.state, _find_active_edges(network, channel)
+    return np.asarray(state.link_indexes[state.parents[channel, nodes], nodes])
 
 
 def find_tree_trunks(network: Network, channel: int) -> set[tuple[int, int]]:
@@ -89,9 +99,8 @@ def find_tree_trunks(network: Network, channel: int) -> set[tuple[int, int]]:
 
 def find_long_links(network: Network, channel: int, min_delay_ms: float) -> set[tuple[int, int]]:
     """Return the source and target nodes of the active branches of `channel` whose hop has at least `min_delay_ms`."""
-    state, nodes = network.state, _find_active_edges(network, channel)
-    links = state.links[state.link_indexes[state.parents[channel, nodes], nodes]]
-    links = links[state.hops["delay_ms"][links["hop"]] >= min_delay_ms]
+    links = network.links[find_tree_links(network, channel)]
+    links = links[network.state.hops["delay_ms"][links["hop"]] >= min_delay_ms]
     return set(zip(links["source"].tolist(), links["target"].tolist(), strict=True))
 
 

@@ -52,7 +52,9 @@ def list_retiring_nodes(topology: Topology, *roles: NodeRole) -> set[int]:
 def retain_active_origins(target: Topology, plan: Plan) -> Topology:
     """Return `target`, in which each removed origin that is still active in `plan` is only retiring."""
     indexes = (index for index in range(len(plan.topology.channels)) if not target.channels[index].is_removed)
-    origins = set(map(plan.get_active_origin, indexes)) & _list_removed_nodes(target, plan)
+    switchovers = filter(None, (assignment.switchover for assignment in plan.origin_assignments.values()))
+    origins = {*map(plan.get_active_origin, indexes), *(switchover.predecessor for switchover in switchovers)}
+    origins &= _list_removed_nodes(target, plan)
     # An origin cannot hand over to a successor that waits for its address.
     addresses = {node.address for node in target.nodes if not node.is_removed} - {None}
     return _retain_nodes(target, plan, {node for node in origins if target.nodes[node].address not in addresses})

@@ -7,7 +7,7 @@ import pytest
 from msgspec.structs import replace
 
 from relaytree.model.node_plan import Directory, OriginStart, encode_directory
-from relaytree.model.origin_assignment import OriginAssignment
+from relaytree.model.origin_assignment import OriginAssignment, Switchover
 from relaytree.model.topology import Node
 from tests.support.forwarding.overlay import DEFAULT_CHANNEL, Overlay, draw_tree
 
@@ -32,7 +32,27 @@ class TwoOriginOverlay(Overlay):
             node: (primary or assignment.node, backup or assignment.node)
             for node, (primary, backup) in draw_tree(self.generator, NODE_COUNT - 1).items()
         }
-        self.set_plan(self.routes if assignment.handover_epoch else [tree], LIMIT_KBPS)
+        self.set_plan([tree], LIMIT_KBPS)
+
+    def begin_switchover(self, successor: int) -> None:
+        former = self.assignments[self.epoch]
+        switchover = Switchover(former.node, former.epoch, is_ready=True)
+        self.assign_origin(OriginAssignment(successor, self.epoch + 1, switchover=switchover))
+
+    def request_stop(self, is_answer_lost: bool = False) -> int:
+        """Exchange the messages of the running switchover, and return its final sequence number."""
+        assignment = self.assignments[self.epoch]
+        predecessor, successor = map(self.get_process, (assignment.switchover.predecessor, assignment.node))
+        (answer,) = predecessor.core.switchovers.answer_request(successor.node, {0: assignment.epoch})
+        if not is_answer_lost:
+            time_s = self.network.now_s + self.generator.uniform(0, 0.05)
+            self.network.schedule(time_s, successor, partial(successor.core.switchovers.continue_channel, answer))
+        return answer.sequence
+
+    def complete_switchover(self, final_sequence: int) -> None:
+        assignment = replace(self.assignments[self.epoch], switchover=None, last_sequence=final_sequence)
+        self.assignments[self.epoch + 1] = assignment
+        self.save_epoch()
 
     def _adopt_epoch(self, process, epoch, create) -> None:
         start, assignments = OriginStart(process.core.incarnation, 1), {0: self.assignments[epoch]}
@@ -50,7 +70,7 @@ class TwoOriginOverlay(Overlay):
             self.published[0][sequence] = self.network.now_s, payload
 
 
-@pytest.mark.parametrize("change", ["failover", "paused origin", "handover"])
+@pytest.mark.parametrize("change", ["failover", "paused origin", "switchover"])
 @pytest.mark.parametrize("first_seed", [0, 20])
 def test_viewers_follow_two_changes_of_the_origin(change, first_seed):
     for seed in range(first_seed, first_seed + 20):
@@ -61,23 +81,27 @@ def test_viewers_follow_two_changes_of_the_origin(change, first_seed):
         network.run_for(1.5)
         overlay.draw_adoption_delay_s = lambda _node, overlay=overlay: overlay.generator.uniform(0, 0.15)
         for former_origin, origin in (ORIGINS, ORIGINS[::-1]):
-            last_sequence = 0
             if change == "paused origin":
                 network.pause_process(former_origin, 0.6 + overlay.generator.uniform(0, 0.3))
                 network.run_for(0.6)
-            elif change == "handover":
-                overlay.assign_origin(replace(overlay.assignments[overlay.epoch], handover_epoch=overlay.epoch + 1))
-                network.run_for(0.65)
-                last_sequence = overlay.get_process(former_origin).core.create_report(False).final_sequences[0]
-            overlay.assign_origin(OriginAssignment(origin, overlay.epoch + 1, last_sequence))
+            if change == "switchover":
+                core = overlay.get_process(former_origin).core
+                core.report_input(0, core.plan.get_descriptor(0), is_flowing=True)
+                overlay.begin_switchover(origin)
+                network.run_for(0.2)
+                final_sequence = overlay.request_stop()
+                network.run_for(overlay.generator.choice([0, 0.45]))
+                overlay.complete_switchover(final_sequence)
+            else:
+                overlay.assign_origin(OriginAssignment(origin, overlay.epoch + 1))
             network.run_for(3.0)
-        expected_gap_count = 0 if change == "handover" else 2
+        expected_gap_count = 0 if change == "switchover" else 2
         for sink in sinks:
             assert (sink.refusal, len(sink.gaps)) == (None, expected_gap_count), f"seed {seed}: {sink.gaps}"
             assert sink.frame_time_s > network.now_s - 0.3 and sink.max_stall_s < 2, f"seed {seed}"
 
 
-@pytest.mark.parametrize("situation", ["publisher at the backup", "unfinished handover", "no other publisher"])
+@pytest.mark.parametrize("situation", ["publisher at the backup", "unfinished switchover", "no other publisher"])
 def test_without_an_epoch_silent_channel_ends_in_time_unless_it_has_no_publisher(situation):
     overlay = TwoOriginOverlay(seed=1)
     network, origin = overlay.network, overlay.get_process(ORIGINS[0]).core
@@ -85,13 +109,17 @@ def test_without_an_epoch_silent_channel_ends_in_time_unless_it_has_no_publisher
     sinks = [overlay.add_viewer(edge) for edge in EDGES]
     origin.set_standby_channels(ORIGINS[1], {0} if situation == "publisher at the backup" else set())
     network.run_for(1.5)
-    if situation == "unfinished handover":
+    if situation == "unfinished switchover":
         origin.report_input(0, origin.plan.get_descriptor(0), is_flowing=True)
-        overlay.assign_origin(replace(overlay.assignments[overlay.epoch], handover_epoch=overlay.epoch + 1))
+        overlay.begin_switchover(ORIGINS[1])
+        network.run_for(0.1)
+        overlay.request_stop(is_answer_lost=True)
     else:
         overlay.is_silent = True
     network.run_for(1.5)
     assert [sink.refusal for sink in sinks] == [None] * len(sinks)
     network.run_for(0.3)
     reasons = {sink.refusal and sink.refusal.reason for sink in sinks}
-    assert reasons == {None if situation == "no other publisher" else "no_publisher"}
+    assert reasons == {
+        {"publisher at the backup": "no_publisher", "unfinished switchover": "unreachable"}.get(situation)
+    }

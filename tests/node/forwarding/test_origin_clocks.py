@@ -6,8 +6,8 @@ import pytest
 from msgspec.structs import replace
 
 from relaytree.model.origin_assignment import OriginAssignment
-from tests.node.forwarding.test_handovers import BACKUP, MAIN, HandoverOverlay
 from tests.node.forwarding.test_origin_changes import EDGES
+from tests.node.forwarding.test_switchovers import BACKUP, MAIN, SwitchoverOverlay
 from tests.support.forwarding.overlay import DEFAULT_CHANNEL, Overlay, compute_limit_kbps
 
 CHANNEL = replace(DEFAULT_CHANNEL, fps=30, bitrate_kbps=3000, keyframe_ratio=1)
@@ -47,14 +47,14 @@ def test_backward_step_in_an_outage_of_one_second_ends_no_stream_of_short_batche
 
 
 @pytest.mark.parametrize("clock_offset_s", [0, -0.4, -0.5, -0.7, -2, 0.6])
-@pytest.mark.parametrize("is_handover", [False, True])
-def test_change_to_an_origin_with_an_offset_clock_ends_no_stream(is_handover, clock_offset_s):
-    overlay = HandoverOverlay()
+@pytest.mark.parametrize("is_switchover", [False, True])
+def test_change_to_an_origin_with_an_offset_clock_ends_no_stream(is_switchover, clock_offset_s):
+    overlay = SwitchoverOverlay()
     overlay.get_process(BACKUP).wall_clock_offset_s += clock_offset_s
     sinks = [overlay.add_viewer(edge) for edge in EDGES]
     overlay.network.run_for(3)
-    if is_handover:
-        overlay.run_handover(0.65)
+    if is_switchover:
+        overlay.run_switchover(0.65)
     else:
         overlay.network.pause_process(MAIN, 10)
         overlay.network.run_for(0.8)

@@ -5,8 +5,8 @@ import pytest
 from relaytree.model.node_plan import NO_NODE
 from relaytree.model.origin_assignment import OriginAssignment
 from relaytree.node.ingest.mpegts import NULL_PACKET
-from tests.node.forwarding.test_handovers import BACKUP, MAIN, HandoverOverlay
 from tests.node.forwarding.test_origin_changes import LIMIT_KBPS
+from tests.node.forwarding.test_switchovers import BACKUP, MAIN, SwitchoverOverlay
 from tests.support.forwarding.checks import DELAY_BOUND_S, RECOVERY_BOUND_S
 from tests.support.forwarding.overlay import DEFAULT_CHANNEL
 
@@ -15,7 +15,7 @@ PARTITIONED_EDGES = 1, 2, 3
 
 def run_missed_failover(duration_s, has_leader=False):
     """`MAIN` and its edges adopt a failover `duration_s` late. Return their sinks and the time of the failover."""
-    overlay = HandoverOverlay()
+    overlay = SwitchoverOverlay()
     network = overlay.network
     overlay.assignments[overlay.epoch + 1] = OriginAssignment(MAIN)
     overlay.set_plan([{edge: (edge - 1, NO_NODE) for edge in PARTITIONED_EDGES}], LIMIT_KBPS)
@@ -70,7 +70,7 @@ def run_missed_transport_stream_failover(monkeypatch, frames_per_keyframe, durat
             sequence = process.core.publish_frame(0, payload, is_keyframe, int(process.get_wall_time_s() * 1e6))
             overlay.published[0][sequence] = overlay.network.now_s, payload
 
-    monkeypatch.setattr(HandoverOverlay, "_send_frame", send_frame)
+    monkeypatch.setattr(SwitchoverOverlay, "_send_frame", send_frame)
     return run_missed_failover(duration_s)[0]
 
 

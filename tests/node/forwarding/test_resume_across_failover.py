@@ -3,8 +3,8 @@
 import pytest
 
 from relaytree.model.origin_assignment import OriginAssignment
-from tests.node.forwarding.test_handovers import BACKUP, HandoverOverlay
 from tests.node.forwarding.test_origin_changes import EDGES, LIMIT_KBPS, ORIGINS, TwoOriginOverlay
+from tests.node.forwarding.test_switchovers import BACKUP, SwitchoverOverlay
 
 
 @pytest.mark.parametrize("seed", range(1, 9))
@@ -30,15 +30,15 @@ def test_buffered_frames_precede_the_gap(is_buffered_at_edge, seed):
     assert gap.first_sequence >= expected_gap.first_sequence
 
 
-class ChainOverlay(HandoverOverlay):
+class ChainOverlay(SwitchoverOverlay):
     """Each edge is the parent of the next one. Only the first has a viewer when the origin changes."""
 
-    def __init__(self, is_handover):
+    def __init__(self, is_switchover):
         super().__init__()
         self.first_sink = self.add_viewer(EDGES[0])
         self.network.run_for(4)
-        if is_handover:
-            self.run_handover(0.65)
+        if is_switchover:
+            self.run_switchover(0.65)
         else:
             self.assign_origin(OriginAssignment(BACKUP, self.epoch + 1))
         self.last_former_sequence = max(self.published[0])
@@ -49,22 +49,22 @@ class ChainOverlay(HandoverOverlay):
         self.set_plan([{edge: (edge - 1 or assignment.node,) * 2 for edge in EDGES}], LIMIT_KBPS)
 
 
-@pytest.mark.parametrize("is_handover", [False, True])
+@pytest.mark.parametrize("is_switchover", [False, True])
 @pytest.mark.parametrize("edge", [EDGES[1], EDGES[3]])
 @pytest.mark.parametrize("frame_count", [0, 6])
-def test_resume_gets_the_frames_of_both_origins_from_an_ancestor(is_handover, edge, frame_count):
-    overlay = ChainOverlay(is_handover)
+def test_resume_gets_the_frames_of_both_origins_from_an_ancestor(is_switchover, edge, frame_count):
+    overlay = ChainOverlay(is_switchover)
     first_gaps = overlay.first_sink.gaps
     last_sequence = first_gaps[0].first_sequence - 1 if first_gaps else overlay.last_former_sequence
     sink = overlay.add_viewer(edge, after_sequence=last_sequence - frame_count)
     overlay.network.run_for(1)
-    assert (sink.refusal, sink.gaps, len(first_gaps)) == (None, first_gaps, 0 if is_handover else 1)
+    assert (sink.refusal, sink.gaps, len(first_gaps)) == (None, first_gaps, 0 if is_switchover else 1)
     assert sink.frame_time_s > overlay.network.now_s - 0.3
 
 
 @pytest.mark.parametrize("subscription_age_s", [0, 1.5])
 def test_resume_from_expired_frames_of_the_former_origin_gets_one_gap_at_once(subscription_age_s):
-    overlay = ChainOverlay(is_handover=False)
+    overlay = ChainOverlay(is_switchover=False)
     overlay.add_viewer(EDGES[3])
     overlay.network.run_for(subscription_age_s)
     after_sequence = overlay.last_former_sequence - (12 if subscription_age_s else 28)

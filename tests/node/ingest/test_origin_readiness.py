@@ -1,12 +1,12 @@
-"""What an origin reports about its publishers, and when it accepts a handover, on a virtual clock."""
+"""What an origin reports about its publishers, and when it requests a switchover, on a virtual clock."""
 
 import math
 
 import pytest
 from msgspec.structs import replace
 
-from relaytree.model.node_plan import Directory, NodeUpdate, encode_directory
-from relaytree.model.origin_assignment import OriginAssignment
+from relaytree.model.node_plan import Directory, NodeUpdate, SiteUpdate, encode_directory
+from relaytree.model.origin_assignment import OriginAssignment, Switchover
 from relaytree.model.sizing import compute_declared_descriptor
 from relaytree.node.ingest.channel_input import ChannelInput, Publisher
 from relaytree.node.ingest.stream_meter import StreamMeter
@@ -14,7 +14,7 @@ from relaytree.node.links.wire import FRAME_HEADER
 from tests.support.fake_data_plane import CHANNEL, FakeDataPlane
 
 OWN_NODE, OTHER_NODE = 0, 5
-TICKS_PER_S = 300
+TICKS_PER_S, LEAD_S = 300, 0.5
 
 
 class OriginInput:
@@ -24,15 +24,20 @@ class OriginInput:
         self.channel = replace(CHANNEL, backup_origin=OTHER_NODE, **channel_fields)
         self.data_plane = FakeDataPlane("origin-1", child=FakeDataPlane("edge-1"))
         directory = encode_directory(Directory(self.data_plane.plan.directory.nodes, (self.channel,)))
-        self.data_plane.plan.apply_update(NodeUpdate(2, "", 1, directory=directory))
+        self.data_plane.plan.apply_update(
+            NodeUpdate(2, "", 1, directory=directory, site=SiteUpdate(None, b"\xff" * 8, None))
+        )
         self.set_assignment(OriginAssignment(active_node))
         self.input, self.tick = ChannelInput(self.data_plane, 0), 0
-        self.acceptance_time_s = math.inf
+        self.request_time_s = math.inf
         self.connect_publisher()
 
     def set_assignment(self, assignment):
         plan = self.data_plane.plan
         plan.apply_update(NodeUpdate(plan.epoch + 1, "", plan.epoch, origin_assignments={0: assignment}))
+
+    def begin_switchover(self):
+        self.set_assignment(OriginAssignment(OWN_NODE, epoch=9, switchover=Switchover(OTHER_NODE, 0)))
 
     def connect_publisher(self):
         meter, now_s = StreamMeter(self.channel, compute_declared_descriptor(self.channel)), self.tick / TICKS_PER_S
@@ -48,8 +53,8 @@ class OriginInput:
             if fps and self.tick % round(TICKS_PER_S / fps) == 0:
                 frame = b"tick=%d" % self.tick, self.tick in keyframe_ticks, True, now_s, round(now_s * 1e6)
                 assert self.input.receive_frame(self.input.publishers["main"], *frame) is None
-            if self.data_plane.is_handover_accepted:
-                self.acceptance_time_s = min(self.acceptance_time_s, now_s)
+            if self.data_plane.plan.former_trees and self.input.schedule_switchover(LEAD_S, now_s):
+                self.request_time_s = min(self.request_time_s, now_s)
             states.add(self.data_plane.is_flowing)
             self.tick += 1
         return states
@@ -107,25 +112,33 @@ def test_recovered_encoder_of_the_inactive_main_origin_stands_by_and_keeps_its_t
     ],
     ids=["4 fps", "0.5 fps", "long GOP", "scene cut with a fixed schedule", "scene cut with a new schedule"],
 )
-def test_handover_ends_shortly_before_a_keyframe(fps, keyframe_times_s):
+def test_stop_is_requested_one_lead_before_a_keyframe(fps, keyframe_times_s):
     origin = OriginInput(OTHER_NODE)
     origin.run_until(4.8, fps, keyframe_times_s)
-    origin.set_assignment(OriginAssignment(OTHER_NODE, is_offered=True))
+    origin.begin_switchover()
     origin.run_until(15, fps, keyframe_times_s)
-    waits_s = [time_s - origin.acceptance_time_s for time_s in keyframe_times_s if time_s > origin.acceptance_time_s]
-    assert waits_s and 0.75 < waits_s[0] < 0.95
+    waits_s = [time_s - origin.request_time_s for time_s in keyframe_times_s if time_s > origin.request_time_s]
+    assert waits_s and LEAD_S <= waits_s[0] < LEAD_S + 0.15
 
 
-@pytest.mark.parametrize(
-    ("end_time_s", "expected_time_s"),
-    [(4.05, 4), pytest.param(4.6, 6, marks=pytest.mark.xfail(reason="K24", strict=True)), (5.1, 6), (5.4, 6)],
-)
-def test_handover_continues_with_a_keyframe_that_is_on_time(end_time_s, expected_time_s):
+def test_unpredictable_keyframes_do_not_block_the_switchover():
+    origin, keyframe_times_s = OriginInput(OTHER_NODE), [0, 3, 4.5, 5.2, 7.4, 8]
+    origin.run_until(4.6, 30, keyframe_times_s)
+    origin.begin_switchover()
+    origin.run_until(15, 30, [*keyframe_times_s, 8.3, 9.1])
+    assert origin.request_time_s == pytest.approx(9.1)
+
+
+@pytest.mark.parametrize("answer_time_s", [5.45, 5.9, 6.05])
+def test_switchover_continues_with_a_keyframe_that_is_on_time(answer_time_s):
     origin = OriginInput(OTHER_NODE, keyframe_interval_s=10)
-    origin.run_until(end_time_s, fps=30)
-    origin.set_assignment(OriginAssignment(OWN_NODE, epoch=9, last_sequence=77))
+    origin.run_until(4.6, fps=30)
+    origin.begin_switchover()
+    origin.run_until(answer_time_s, fps=30)
+    assert origin.request_time_s < answer_time_s
+    origin.data_plane.plan.leave_former_tree(0, 77)
     origin.run_until(7, fps=30)
-    assert next(iter(origin.data_plane.child.frames.values())).endswith(b"tick=%d" % (expected_time_s * TICKS_PER_S))
+    assert next(iter(origin.data_plane.child.frames.values())).endswith(b"tick=%d" % (6 * TICKS_PER_S))
 
 
 def test_retained_frames_keep_the_times_of_their_arrival():

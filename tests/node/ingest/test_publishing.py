@@ -205,20 +205,6 @@ def test_record_publisher_continues_with_its_current_frame_after_a_failover():
     assert simulated.send_frames(0.5, "main") == list_frames("main", 30, 45)
 
 
-def test_handover_is_accepted_so_that_it_ends_just_before_a_keyframe():
-    simulated = SimulatedInput("main")
-    simulated.set_assignment(OriginAssignment(node=5, epoch=2))
-    simulated.send_frames(3.7, "main")
-    simulated.set_assignment(OriginAssignment(node=5, epoch=2, is_offered=True))
-    simulated.send_frames(1.3, "main")
-    assert not simulated.data_plane.is_handover_accepted
-    simulated.send_frames(0.2, "main")
-    assert simulated.data_plane.is_handover_accepted
-    simulated.send_frames(0.5, "main")
-    simulated.set_assignment(OriginAssignment(node=0, epoch=5, last_sequence=77))
-    assert simulated.send_frames(0.8, "main") == list_frames("main", 180, 195)
-
-
 def test_descriptor_returns_to_the_declared_one_after_the_publisher_has_left():
     simulated, declared = SimulatedInput("main"), compute_declared_descriptor(CHANNEL)
     for index in range(300):

@@ -84,8 +84,7 @@ def list_active_channels(plan: Plan, target: DrainTarget) -> list[int]:
 
 def find_closed_channels(plan: Plan) -> set[int]:
     """Return the channels that their active origin does not publish because of its drain."""
-    assignments = plan.origin_assignments.items()
-    return {index for index, each in assignments if each.is_closed and each.node in plan.directives.drained_nodes}
+    return set(list_active_channels(plan, DrainTarget(plan.directives.closed_origins)))
 
 
 def _collect_published_channels(reports: Mapping[int, NodeReport], excluded_nodes: Set[int]) -> set[int]:
@@ -93,7 +92,7 @@ def _collect_published_channels(reports: Mapping[int, NodeReport], excluded_node
 
 
 def _find_pending_failovers(plan: Plan, report: NodeReport, reports: Mapping[int, NodeReport]) -> set[int]:
-    """Return the channels that are not closed, and whose only publisher stands by at the origin of `report`."""
+    """Return the channels whose only publisher stands by at the origin of `report`."""
     channels, origin = plan.topology.channels, report.node
     return {
         index
@@ -101,53 +100,13 @@ def _find_pending_failovers(plan: Plan, report: NodeReport, reports: Mapping[int
         if index < len(channels)
         and not channels[index].is_removed
         and origin in {channels[index].origin, channels[index].backup_origin} - {plan.get_active_origin(index)}
-        and not (index in plan.origin_assignments and plan.origin_assignments[index].is_closed)
     }
 
 
-def _find_interrupted_channels(
-    plan: Plan, target: DrainTarget, reports: Mapping[int, NodeReport], watched_channels: Set[int]
-) -> set[int]:
-    """Return the channels in use at a drained or lost active origin outside the target. Closing would stop them."""
-    channels: set[int] = set()
-    for node in (plan.lost_nodes | plan.directives.drained_nodes) - target.nodes:
-        if plan.topology.nodes[node].role == "origin":
-            report = reports.get(node, NodeReport(node, 0, -1))
-            used_channels = {*report.published_channels, *report.stalled_channels, *watched_channels}
-            channels |= used_channels.intersection(list_active_channels(plan, DrainTarget(frozenset([node]))))
-    return channels
-
-
-def list_unclosed_channels(
-    plan: Plan, target: DrainTarget, reports: Mapping[int, NodeReport], watched_channels: Set[int]
-) -> list[int]:
-    """Return the idle channels that a publisher at an origin of the target would start."""
-    used_channels = _collect_published_channels(reports, plan.lost_nodes)
-    used_channels |= _find_interrupted_channels(plan, target, reports, watched_channels)
-    closed_channels = {index for index, each in plan.origin_assignments.items() if each.is_closed}
-    return [
-        index
-        for index, each in enumerate(plan.topology.channels)
-        if not (each.is_removed or index in used_channels or index in closed_channels)
-        and target.nodes & {each.origin, each.backup_origin, plan.get_active_origin(index)}
-    ]
-
-
-def list_added_channels(
-    plan: Plan, topology: Topology, drained_nodes: Set[int], reports: Mapping[int, NodeReport]
-) -> list[int]:
-    """Return the channels that `topology` adds to a drained origin, which may have been called safe to stop."""
-    indexes, old_channels = [], plan.topology.channels
-    for index, channel in enumerate(topology.channels):
-        origins = drained_nodes & {channel.origin, channel.backup_origin}
-        if origins and index < len(old_channels) and not (old_channel := old_channels[index]).is_removed:
-            node = plan.get_active_origin(index)
-            if node in drained_nodes and (node not in reports or index in reports[node].published_channels):
-                continue  # Closing the channel could end its streams.
-            origins -= {old_channel.origin, old_channel.backup_origin}
-        if origins and not channel.is_removed:
-            indexes.append(index)
-    return indexes
+def find_open_origins(plan: Plan, target: DrainTarget) -> frozenset[int]:
+    """Return the origins of `target` that could still start a channel or take one over."""
+    nodes = target.nodes - plan.directives.closed_origins
+    return frozenset(node for node in nodes if plan.topology.nodes[node].role == "origin")
 
 
 def check_backup_origins(plan: Plan, target: DrainTarget) -> None:
@@ -178,6 +137,14 @@ def find_obstacle(
         for origin in origins
     ]
     target = target._replace(nodes=target.nodes - origins)
+    # The routes omit the former tree of a running switchover, which may use any edge or trunk.
+    if switching_names := [
+        plan.topology.channels[index].name
+        for index, assignment in plan.origin_assignments.items()
+        if assignment.switchover
+        and (target.nodes or target.trunks or origins & {assignment.node, assignment.switchover.predecessor})
+    ]:
+        obstacles.append((f"the origin of {names.format_name_list(switching_names)} is changing", False))
     if progress.interrupted & {*target.nodes, *target.trunks}:
         obstacles.append(("viewers that a fault has left without a path may return to it", False))
     if not (dependent_sites := find_dependent_sites(plan, target)):
@@ -200,9 +167,9 @@ def describe_remaining_channels(
         return _describe_unconfirmed_nodes(plan.topology, [origin], drain_epoch), False
     active_channels = set(list_active_channels(plan, DrainTarget(frozenset([origin]))))
     used_channels = active_channels & {*report.published_channels, *watched_channels}
-    if report.supports_closed_channels or is_lost:
-        used_channels -= find_closed_channels(plan)
-    if not is_lost:
+    if origin in plan.directives.closed_origins:
+        used_channels.clear()
+    elif not is_lost:
         used_channels |= _find_pending_failovers(plan, report, reports)
     unready_channels = used_channels - _collect_published_channels(reports, unavailable_nodes)
     channel_names = names.format_name_list(channels[each].name for each in unready_channels or used_channels)
@@ -218,16 +185,7 @@ def describe_remaining_channels(
         return f"it did not yet hand over {channel_names}", False
     if is_lost:
         return None, False
-    # A handover that has begun is never revoked, even if its successor is drained meanwhile.
-    if arriving_names := [
-        channels[index].name
-        for index, assignment in plan.origin_assignments.items()
-        if assignment.handover_epoch
-        and not channels[index].is_removed
-        and origin in {channels[index].origin, channels[index].backup_origin} - {assignment.node}
-    ]:
-        return f"another origin is handing over {names.format_name_list(arriving_names)} to it", False
-    if active_channels and (count := report.child_subscription_count):
+    if count := report.child_subscription_count:
         return f"{plan.topology.nodes[origin].name} still serves {count} child subscriptions", False
     return None, False
 

@@ -33,7 +33,6 @@ _JOIN_DURATION_S = 2.0
 # The overlaps of a full plan's moves are released within this time.
 _RELEASE_DURATION_S = 5.0
 # The active origin stops in one epoch, and its successor starts in another.
-_HANDOVER_STEP_COUNT = 2
 _NICENESS = 5
 _MAX_LISTED_PAIR_COUNT = 1000
 
@@ -141,25 +140,27 @@ class _VirtualCluster:
         origins = [(each.origin, each.backup_origin) for each in self.engine.plan.topology.channels]
         new_channels = () if change.topology is None else change.topology.channels
         if any(old != (new.origin, new.backup_origin) for old, new in zip(origins, new_channels, strict=False)):
-            self.complete_handovers()
+            self.complete_switchovers()
 
     def start_events(self, directives: Directives, events: list[AudienceEvent], demand: DemandRows) -> None:
         self.engine.set_directives(msgspec.structs.replace(directives, events=tuple(events)))
         for event in events:  # Only a pair with a viewer is refused, or makes other channels move.
             self.engine.update_demand(*create_first_viewers(demand, event.channel, list(event.edges)))
 
-    def complete_handovers(self) -> None:
+    def complete_switchovers(self) -> None:
         """Let a publisher start at the new origin of each channel, after the change itself has taken effect."""
-        for _ in range(_HANDOVER_STEP_COUNT):
+        assignments = None
+        while True:
             self.run_until_settled(full_plan_count=0)
             plan = self.engine.plan
-            if not (channels := _list_moving_channels(plan)):
+            if plan.origin_assignments == assignments or not (channels := _list_moving_channels(plan)):
                 return
+            assignments = plan.origin_assignments
             origins = {each: (plan.get_active_origin(each), plan.topology.channels[each].origin) for each in channels}
             for node in {node for nodes in origins.values() for node in nodes}:
                 start, own_channels = plan.origin_starts.get(node), [each for each in channels if node in origins[each]]
                 report = NodeReport(node, start.incarnation if start else 0, plan.epoch)
-                report.published_channels = report.accepted_handovers = own_channels
+                report.published_channels = own_channels
                 report.final_sequences = dict.fromkeys(own_channels, 1)
                 self.engine.handle_report(report)
 
@@ -187,13 +188,17 @@ class _VirtualCluster:
 
 
 def _list_moving_channels(plan: Plan) -> list[int]:
-    """Return the channels that an `apply` has taken from their active origin."""
+    """Return the channels that an `apply` has taken from their active origin, or whose switchover runs."""
     channels = plan.topology.channels
     return [
         index
         for index, each in plan.origin_assignments.items()
         if not channels[index].is_removed
-        and (each.is_origin_pending or each.node not in (channels[index].origin, channels[index].backup_origin))
+        and (
+            each.switchover
+            or each.is_origin_pending
+            or each.node not in (channels[index].origin, channels[index].backup_origin)
+        )
     ]
 
 
@@ -318,8 +323,7 @@ def _create_preview(plan: Plan, demand: DemandRows, baseline: Outcome, changed: 
         names = topology.channels[demand.channels[row]].name, topology.nodes[demand.edges[row]].name
         pairs.append(EndedPair(*names, int(demand.viewer_counts[row]), refusal.reason, refusal.message))
     before = msgspec.structs.replace(baseline, bill=bill)
-    # Only a handover that was tried has left the channel with a new assignment.
     assignments = changed.plan.origin_assignments
-    blocked = [each for each in _list_moving_channels(changed.plan) if assignments[each].epoch > plan.epoch]
+    blocked = [each for each in _list_moving_channels(changed.plan) if assignments[each].is_blocked]
     blocked_names = [topology.channels[each].name for each in blocked]
     return Preview(before, changed.outcome, int(demand.viewer_counts[rows].sum()), len(rows), pairs, blocked_names)

@@ -112,11 +112,7 @@ class AdminApi:
                 plan = await self._get_confirmed_plan()
                 topology, directives = create_change(plan)
                 new_topology = None if topology is plan.topology else topology
-                drained_nodes, reports = directives.drained_nodes, self._replica.get_reports()
-                closed_channels = new_topology and drains.list_added_channels(plan, topology, drained_nodes, reports)
-                epoch = await self._replica.planning.submit_change(
-                    WorkerState.apply_change, new_topology, directives, closed_channels
-                )
+                epoch = await self._replica.planning.submit_change(WorkerState.apply_change, new_topology, directives)
             log_change(request, "saved", epoch=epoch, **msgspec.to_builtins(log_fields))
             return epoch
 
@@ -201,11 +197,13 @@ class AdminApi:
         if obstacle[0] is None:
             describe_edges = self._successor_confirmations.describe_unconfirmed_edges
             obstacle = await asyncio.to_thread(describe_edges, plan, target, arguments[0], demand), False
-        if obstacle[0] is None and (channels := drains.list_unclosed_channels(plan, target, *arguments[:2])):
+        if obstacle[0] is None and (origins := drains.find_open_origins(plan, target)):
             try:
-                await self._replica.planning.submit_change(WorkerState.close_channels, channels)
+                await self._replica.planning.submit_change(WorkerState.close_origins, origins)
             except OperationError as error:
                 return str(error), False
+            if drains.find_open_origins(self._replica.saved.plan or plan, target):
+                return "a publisher of one of its channels is still connected", False
         return obstacle
 
     async def _put_topology(self, request: web.Request) -> web.Response:

@@ -1,4 +1,4 @@
-"""Tests the origins that stand by, and the trunks that a handover will use, because no child would suspect them.
+"""Tests the origins that stand by, and the trunks that a switchover will use, because no child would suspect them.
 
 The results delay a change of origin or start an investigation, but make nothing lost. Sans-I/O.
 """

@@ -116,8 +116,6 @@ class Frontend:
                 if isinstance(message, SequencedReport) and not hello.reports_publishers:
                     state = message.state
                     state.omits_publishers = connection.peer.role == "origin" and not state.published_channels
-                elif isinstance(message, SequencedReport):
-                    message.state.supports_closed_channels = connection.peer.role == "origin"
                 self._handle_node_message(session, message)
         finally:
             self._remove_session(session)
@@ -212,7 +210,7 @@ class Frontend:
             self._schedule_flush()
         else:
             self.distributor.waiting_nodes.discard(node)
-        if session.connection.peer.role == "origin":  # A failover or a handover may wait for the report.
+        if session.connection.peer.role == "origin":  # A failover or a switchover may wait for the report.
             self._schedule_flush()
 
     async def _close_silent_sessions(self) -> None:

@@ -116,6 +116,7 @@ class UpdateBuilder:
             credentials=plan.directives.credentials,
             origin_start=plan.origin_starts.get(node),
             is_drained=node in plan.directives.drained_nodes,
+            is_origin_closed=node in plan.directives.closed_origins,
             transferred_channels=plan.directives.transferred_channels,
             event_channels=changes.event_channels,
             event_targets=self._event_targets.get_targets(node),

@@ -15,7 +15,6 @@ from relaytree.controller.planner.worker import PlanningInputs, WorkerState
 from relaytree.controller.planner.worker_process import WorkerError, WorkerProcess, start_worker
 from relaytree.controller.timing import (
     BATCH_DELAY_S,
-    MAX_MAJORITY_SILENCE_S,
     TICK_INTERVAL_S,
     WORKER_CPU_LIMIT_PER_ROUTE_S,
     WORKER_CPU_LIMIT_S,
@@ -61,7 +60,6 @@ class PlanningLoop:
         self._is_worker_initialized = False
         self.first_worker: WorkerProcess | None = None  # Started by the caller.
         self.confirm_epoch: Callable[[], Awaitable[int | None]] = self.request_epoch  # The log's needs no planning.
-        self.get_majority_silence_s: Callable[[], float] = lambda: 0.0
         self.worker_start_count = self._cpu_limit_count = 0
         self.planning_time_s = 0.0
         self._saved, self._initial_topology, self._settings = saved, initial_topology, settings
@@ -72,7 +70,7 @@ class PlanningLoop:
         self._new_reports = ReportTable()
         self.partitioned_nodes: frozenset[int] = frozenset()  # Empty on a follower.
         self._crashed_nodes: frozenset[int] = frozenset()
-        self.handover_trunks: frozenset[tuple[int, int]] = frozenset()  # Empty without a running engine.
+        self.switchover_trunks: frozenset[tuple[int, int]] = frozenset()  # Empty without a running engine.
         self._successor_status = SuccessorStatus(verified_trunks=frozenset())
         self._lost: Lost = (frozenset(), frozenset())
         self._origin_incarnations: dict[int, int] = {}
@@ -292,9 +290,6 @@ class PlanningLoop:
         limit_s = WORKER_CPU_LIMIT_S + WORKER_CPU_LIMIT_PER_ROUTE_S * len(topology.channels) * len(topology.nodes)
         return limit_s * 2.0**self._cpu_limit_count
 
-    def _has_final_sequences(self) -> bool:
-        return any(report.state.final_sequences for report in self.reports.reports.values())
-
     def _has_all_reports(self) -> bool:
         plan = self._saved.plan
         return plan is not None and all(
@@ -317,10 +312,6 @@ class PlanningLoop:
                 await self._start_engine(worker)
             sent_lost = None
             while leadership_count == self._leadership_count:
-                if self.get_majority_silence_s() > MAX_MAJORITY_SILENCE_S and self._has_final_sequences():
-                    # The proposal would be saved after the outage, and be a failover if the handover was canceled.
-                    await asyncio.sleep(TICK_INTERVAL_S)
-                    continue
                 self._has_input.clear()
                 lost, sent_lost = None if self._lost == sent_lost else self._lost, self._lost
                 inputs = PlanningInputs(
@@ -337,7 +328,7 @@ class PlanningLoop:
                 included_requests += self._epoch_requests
                 self._origin_incarnations, self._epoch_requests = {}, []
                 start_time_s = time.monotonic()
-                entry, delay_s, self.handover_trunks = await worker.call(WorkerState.run_step, inputs)
+                entry, delay_s, self.switchover_trunks = await worker.call(WorkerState.run_step, inputs)
                 self.planning_time_s += time.monotonic() - start_time_s
                 if entry is None:
                     await self._wait_for_input(delay_s)
@@ -348,7 +339,7 @@ class PlanningLoop:
                     self._may_start_engine = False
                     return
         finally:
-            self._is_engine_running, self.handover_trunks = False, frozenset()
+            self._is_engine_running, self.switchover_trunks = False, frozenset()
             self._stopped_engine_count += 1
             _resolve_requests(included_requests, None)
 

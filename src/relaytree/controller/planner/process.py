@@ -62,7 +62,6 @@ async def serve_planner(
         replica.handle_frontend_epoch = service.handle_witnessed_epoch
         service.handle_epoch_loss = replica.record_epoch_loss
         replica.planning.confirm_epoch = service.confirm_epoch
-        replica.planning.get_majority_silence_s = service.get_majority_silence_s
         replica.get_leader_silence_s = service.get_leader_silence_s
         replica.get_leader_name = lambda: service.get_status().leader_name
 

@@ -156,7 +156,7 @@ class PlannerReplica:
             self.planning.handle_topology(plan)
         if previous_plan is not None and self.planning.is_leader:
             assignments = plan.origin_assignments.values()
-            for node in {each.node for each in assignments if each.epoch == plan.epoch and not each.last_sequence}:
+            for node in {each.node for each in assignments if each.epoch == plan.epoch and each.is_failover}:
                 self._detector.check_successor_trunks(node, self._clock.get_time_s())
         self.planning.add_credentials(plan.directives.credentials)
         self.planning.notify_saved_epoch()
@@ -215,7 +215,7 @@ class PlannerReplica:
         detector = self._detector
         self.planning.set_verdict_likely(detector.is_verdict_likely(now_s))
         self.planning.set_partitioned_nodes(detector.partitioned_nodes)
-        status = detector.successor_checks.check_successors(self.planning.handover_trunks, now_s)
+        status = detector.successor_checks.check_successors(self.planning.switchover_trunks, now_s)
         self.planning.set_successor_status(status)
         self.planning.set_crashed_nodes(detector.crash_checks.crashed_nodes)
         lost = detector.lost_nodes, detector.lost_trunks

@@ -103,7 +103,7 @@ def find_report_error(report: SequencedReport, node: int, topology: Topology) ->
     channels = [*words[::2], *state.blocked_channels, *state.detoured_channels]
     channels += *state.detour_parents, *state.unserved_channels, *state.conforming_channels, *state.conflicting_channels
     channels += state.stalled_channels
-    channels += *state.published_channels, *state.accepted_handovers, *state.final_sequences, *descriptors
+    channels += *state.published_channels, *state.failed_switchovers, *state.final_sequences, *descriptors
     nodes = [*state.excess_kbps, *state.floor_kbps, *state.rate_requests, *state.short_sources, *state.shed_sources]
     nodes += *state.closed_sources, *state.suspected_sources, *state.slow_sources_ms, *state.lagging_sources
     nodes += *state.detour_parents.values(), *state.speculative_limits_kbps, *state.measured_capacities_kbps
@@ -157,7 +157,7 @@ def remove_stale_publishers(report: SequencedReport, plan: Plan) -> SequencedRep
         or not (nodes[state.node].is_removed and state.published_channels)
     ):
         return report
-    state = msgspec.structs.replace(state, published_channels=[], accepted_handovers=[])
+    state = msgspec.structs.replace(state, published_channels=[])
     return msgspec.structs.replace(report, state=state)
 
 

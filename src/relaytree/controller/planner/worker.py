@@ -56,7 +56,7 @@ class PlanningInputs:
 class StepResult(NamedTuple):
     entry: bytes | None  # The next epoch.
     delay_s: float  # Until the next step is due, if no input arrives.
-    handover_trunks: frozenset[tuple[int, int]] = frozenset()  # To be probed for `PlanningInputs.successor_status`.
+    switchover_trunks: frozenset[tuple[int, int]] = frozenset()  # To be probed for `PlanningInputs.successor_status`.
 
 
 class WorkerState:
@@ -106,20 +106,16 @@ class WorkerState:
         self.engine = None
         gc.collect()  # An engine between two steps is part of a reference cycle, and its tables take gigabytes.
 
-    def close_channels(self, channels: list[int]) -> None:
+    def close_origins(self, origins: frozenset[int]) -> None:
         if self.engine is not None:
-            self.engine.close_channels(channels)
+            self.engine.close_origins(origins)
 
-    def apply_change(
-        self, topology: Topology | None, directives: Directives, closed_channels: list[int] | None = None
-    ) -> None:
+    def apply_change(self, topology: Topology | None, directives: Directives) -> None:
         if self.engine is None:
             raise InputError("the planner stopped leading before the change; nothing was saved")
         if topology is not None:
             self.engine.set_topology(topology)
         self.engine.set_directives(directives)
-        if closed_channels:
-            self.engine.close_channels(closed_channels)
 
     def get_drain_progress(self) -> DrainProgress | None:
         return None if self.engine is None else self.engine.get_drain_progress()
@@ -146,7 +142,7 @@ class WorkerState:
             statistics = msgspec.to_builtins(result.statistics, enc_hook=np.generic.item)
             entry = encode_delta(msgspec.structs.replace(delta, time_s=time.time(), statistics=statistics))
             self.plan = result.plan
-        return StepResult(entry, max(0.0, engine.get_deadline_s() - time.monotonic()), engine.find_handover_trunks())
+        return StepResult(entry, max(0.0, engine.get_deadline_s() - time.monotonic()), engine.find_switchover_trunks())
 
     @staticmethod
     def _feed_reports(engine: "PlanningEngine", reports: list[SequencedReport]) -> None:

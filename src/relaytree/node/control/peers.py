@@ -12,7 +12,6 @@ from typing import Any, TypeVar
 
 import msgspec
 
-from relaytree.model.origin_assignment import HandoverCancellation
 from relaytree.node.links.handshake import NONCE_SIZE, PROOF_SIZE, Handshake, Hello
 from relaytree.node.links.wire import LinkProtocolError
 from relaytree.node.timing import CHILD_TIMEOUT_S
@@ -38,35 +37,38 @@ class StandbyRequest(msgspec.Struct, tag=True):
     origin: int  # The requesting node.
 
 
-class FenceRequest(msgspec.Struct, tag=True):
-    cancellations: list[HandoverCancellation]  # The answer lists those that are fenced.
+class SwitchoverRequest(msgspec.Struct, tag=True):
+    """Maps from channel to the epoch of its switchover follow, and each is answered with new `FinalSequence`s."""
 
-
-class KeyframePollRequest(msgspec.Struct, tag=True):
-    """Lists of channels follow, and each is answered with their `KeyframeSchedule`s."""
+    successor: int  # The requesting node.
 
 
 class RedirectNotice(msgspec.Struct, tag=True):
     redirect_count: int  # The viewers that the sender has redirected to the receiver since its previous notice.
 
 
-Request = RedirectNotice | TunnelRequest | PingRequest | StandbyRequest | FenceRequest | KeyframePollRequest
+Request = RedirectNotice | TunnelRequest | PingRequest | StandbyRequest | SwitchoverRequest
 
 
 class PeerConnection:
     def __init__(self, streams: Streams, exchange: Handshake) -> None:
-        self.streams, self._exchange = streams, exchange
+        self.streams, self._send_exchange, self._receive_exchange = streams, exchange, exchange
+
+    def enable_full_duplex(self, is_client: bool) -> None:
+        """Give each direction its own proofs, so that messages may cross. Both ends call this after the request."""
+        labels = (b"client", b"server") if is_client else (b"server", b"client")
+        self._send_exchange, self._receive_exchange = map(self._send_exchange.fork_transcript, labels)
 
     def send_message(self, message: object) -> None:
         data = secrets.token_bytes(NONCE_SIZE) + msgspec.msgpack.encode(message)
         if self.streams.writer.is_closing():
             raise ConnectionResetError("the connection was closed")
-        self.streams.writer.write(encode_message(self._exchange.append_proof(data)))
+        self.streams.writer.write(encode_message(self._send_exchange.append_proof(data)))
 
     async def receive_message(self, decoder: "msgspec.msgpack.Decoder[_Message]") -> _Message:
         data = await read_message(self.streams.reader, _bytes_decoder, _MAX_MESSAGE_BYTES)
         try:
-            self._exchange.verify_proof(data)
+            self._receive_exchange.verify_proof(data)
             return decoder.decode(data[NONCE_SIZE:-PROOF_SIZE])
         except (LinkProtocolError, msgspec.DecodeError, UnicodeDecodeError) as error:
             raise MessageError(f"a message is invalid: {error}") from error

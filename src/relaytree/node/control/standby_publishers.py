@@ -5,7 +5,6 @@ A silent channel is idle if none does. Otherwise it waits for a failover, and it
 
 import asyncio
 from collections.abc import Set
-from itertools import filterfalse
 from typing import Protocol
 
 import msgspec
@@ -21,7 +20,7 @@ class OriginNode(Protocol):
     @property
     def plan(self) -> NodePlan: ...
 
-    def get_flowing_channels(self) -> Set[int]: ...
+    def get_standby_channels(self) -> Set[int]: ...
 
     def set_standby_channels(self, origin: int, channels: Set[int]) -> None: ...
 
@@ -81,6 +80,6 @@ class StandbyPublishers:
     async def _send_channels(self, connection: PeerConnection, request: StandbyRequest) -> None:
         plan = self._node.plan
         while not connection.streams.writer.transport.get_write_buffer_size():
-            channels = filterfalse(plan.is_channel_closed, self._node.get_flowing_channels())
+            channels = self._node.get_standby_channels()
             connection.send_message([each for each in channels if plan.get_assignment(each).node == request.origin])
             await asyncio.sleep(KEEPALIVE_INTERVAL_S)

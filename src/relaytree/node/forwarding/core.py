@@ -20,7 +20,6 @@ from collections.abc import Callable, Mapping, Set
 from operator import attrgetter
 
 from relaytree.model.node_plan import NO_NODE, NodePlan, NodeUpdate, StaleIndexes
-from relaytree.model.origin_assignment import HandoverCancellation, KeyframeSchedule
 from relaytree.model.rate_requests import Purpose
 from relaytree.model.refusal import Refusal
 from relaytree.model.reports import NodeReport
@@ -28,8 +27,8 @@ from relaytree.model.sizing import Descriptor
 from relaytree.node.control import reporting
 from relaytree.node.forwarding import revocation
 from relaytree.node.forwarding.downstream import DownstreamManager
-from relaytree.node.forwarding.handover_times import HandoverTimes
 from relaytree.node.forwarding.origin import Origin
+from relaytree.node.forwarding.origin_switchover import OriginSwitchovers, has_end_mark, has_former_tree_ended
 from relaytree.node.forwarding.retry_suppression import postpone_update, should_skip_epoch_retry
 from relaytree.node.forwarding.state import Channel, Environment, NodeState
 from relaytree.node.forwarding.upstream import UpstreamManager
@@ -70,6 +69,7 @@ class ForwardingCore:
     def __init__(self, name: str, clock: Clock, environment: Environment, generator: random.Random) -> None:
         self.state = node = NodeState(name, clock, environment, generator)
         self._origin = Origin(node)
+        self.switchovers = OriginSwitchovers(node, self._origin)
         self._upstreams = UpstreamManager(node)
         self._downstreams = DownstreamManager(node, self._origin, self._upstreams)
         self.links = LinkManager(node, self._upstreams, self._downstreams)
@@ -81,7 +81,7 @@ class ForwardingCore:
         self._shedder = LoadShedder(node, self._upstreams, self._downstreams)
         self._poll_time_s = self._poll_interval_s = math.inf  # The interval is the shortest since the last check.
         self._changed_viewer_counts: dict[int, int] = {}
-        self._handover_times = HandoverTimes()
+        self._origin_change_times_s: dict[int, float] = {}  # By channel.
         node.plan.stale_index_callbacks.append(self._discard_indexes)
 
     # The driver's methods.
@@ -209,7 +209,7 @@ class ForwardingCore:
         return self.state.channels[channel].clocks
 
     def get_handover_time_s(self, channel: int) -> float:
-        return self._handover_times.start_times_s[channel]
+        return self._origin_change_times_s.get(channel, self.state.clock())
 
     def request_replay(self, channel: int, first_sequence: int, purpose: Purpose) -> None:
         state, now_s = self.state.channels[channel], self.state.clock()
@@ -271,8 +271,9 @@ class ForwardingCore:
     def report_input(self, channel: int, descriptor: Descriptor, is_flowing: bool) -> None:
         self._origin.report_input(channel, descriptor, is_flowing)
 
-    def get_flowing_channels(self) -> Set[int]:
-        return self._origin.flowing_channels
+    def get_standby_channels(self) -> Set[int]:
+        """Return the channels that this origin could continue for another one."""
+        return frozenset() if self.state.is_draining or self.plan.is_origin_closed else self._origin.flowing_channels
 
     def set_standby_channels(self, origin: int, channels: Set[int]) -> None:
         self._origin.set_standby_channels(origin, channels)
@@ -280,34 +281,21 @@ class ForwardingCore:
     def mark_origin_unreachable(self, origin: int) -> None:
         self._origin.unreachable_origins.add(origin)
 
-    def accept_handover(self, channel: int) -> None:
-        self._origin.accept_handover(channel)
-
-    def collect_keyframe_polls(self) -> dict[int, list[int]]:
-        return self._origin.collect_keyframe_polls()
-
-    def record_keyframe_schedules(self, successor: int, schedules: Mapping[int, KeyframeSchedule]) -> None:
-        self._origin.deferrals.record_schedules(successor, schedules)
-
-    def collect_cancellations(self, has_leader: bool) -> dict[int, list[HandoverCancellation]]:
-        return self._origin.collect_cancellations(has_leader)
-
-    def add_handover_fence(self, request: HandoverCancellation) -> bool:
-        return self._origin.fences.add_fence(request)
-
-    def confirm_cancellation(self, successor: int, request: HandoverCancellation) -> None:
-        self._origin.confirm_cancellation(successor, request)
-
     def apply_update(self, update: NodeUpdate) -> None:
         node, plan = self.state, self.plan
         assignments = {
             index: plan.get_assignment(index) for index in update.origin_assignments if index in node.channels
         }
+        for index, assignment in update.origin_assignments.items():
+            if assignment.last_sequence:
+                self._origin_change_times_s.setdefault(index, node.clock())
+            else:
+                self._origin_change_times_s.pop(index, None)
         plan.apply_update(update)
         node.epoch_time_s = node.clock()
-        self._handover_times.record_assignments(update.origin_assignments, plan.directory.channels, node.epoch_time_s)
         node.environment.record_event("epoch_adopted", epoch=update.epoch, epoch_hash=update.epoch_hash)
         have_envelopes_changed = bool(update.descriptors) or update.directory is not None or update.base_epoch is None
+        self._update_former_trees(update)
         for index, assignment in assignments.items():
             if index in node.channels and plan.get_assignment(index).epoch > assignment.epoch:
                 self._change_origin(node.channels[index], former_origin=assignment.node)
@@ -318,6 +306,7 @@ class ForwardingCore:
                 upstream.rate_kbps = plan.get_descriptor(index).mean_kbps
         self.links.handle_epoch(bool(update.links), have_envelopes_changed)
         self._origin.handle_epoch(update)
+        self.switchovers.handle_epoch(update.origin_assignments)
         node.due_spare_polls |= {channel: None for channel, poll in node.spare_polls.items() if poll.requested_kbps}
         # The planner revokes an envelope that an unreported join cannot carry, and withdraws its refusal of one.
         if update.links or update.descriptors or update.refusals or plan.assignment_conflicts:
@@ -330,6 +319,7 @@ class ForwardingCore:
             report.viewer_counts = self._changed_viewer_counts
         self._changed_viewer_counts = {}
         self._origin.complete_report(report)
+        self.switchovers.complete_report(report)
         report.floor_kbps = self._floors.get_floors_kbps()
         report.shed_sources = self._shedder.list_shed_sources(self.state.clock())
         report.conflicting_channels = tuple(self.plan.assignment_conflicts)
@@ -398,6 +388,25 @@ class ForwardingCore:
         elif is_late or channel.index in self.plan.refusals or channel.revocation_time_s < math.inf:
             self.state.mark_changed(channel)
 
+    def _update_former_trees(self, update: NodeUpdate) -> None:
+        """The epoch that completes a switchover can overtake the last frames, for which an edge keeps waiting."""
+        for index in sorted(self.plan.former_trees.keys() & update.origin_assignments.keys()):
+            if (channel := self.state.channels.get(index)) is not None and not channel.is_origin:
+                self.state.mark_changed(channel)
+            elif update.origin_assignments[index].switchover is None:
+                self.plan.leave_former_tree(index)
+
+    def _follow_switchover(self, channel: Channel, now_s: float) -> None:
+        node, former_tree = self.state, self.plan.former_trees[channel.index]
+        if has_former_tree_ended(node, channel, now_s):
+            final_sequence = channel.buffer.last_sequence if has_end_mark(node, channel) else None
+            self.plan.leave_former_tree(channel.index, final_sequence)
+            self._change_origin(channel, former_tree.assignment.node)
+            self._apply_route(channel)
+        elif channel.path_state is PathState.FAILED and former_tree.parents is not None:
+            self.plan.former_trees[channel.index] = former_tree._replace(parents=None)
+            self._apply_route(channel)
+
     def _change_origin(self, channel: Channel, former_origin: int) -> None:
         if not channel.is_origin:
             self._upstreams.leave_former_origin(channel, former_origin)
@@ -418,6 +427,8 @@ class ForwardingCore:
         is_check_required = self.links.check_links(now_s) or bool(node.channels) or self._may_be_origin()
         self._check_time_s = self._running_time_s = now_s + CHECK_INTERVAL_S if is_check_required else math.inf
         self._origin.send_due_keepalives(now_s)
+        self.switchovers.stop_due_channels(now_s)
+        self.switchovers.repeat_end_marks(now_s)
         spare_rates.expire_polls(node, now_s)
         self._floors.check_links(now_s)
         for channel, deadline_s in node.channel_deadlines_s.items():
@@ -445,6 +456,8 @@ class ForwardingCore:
 
     def _update_channel(self, channel: Channel, now_s: float) -> None:
         node = self.state
+        if channel.index in node.plan.former_trees and not channel.is_origin:
+            self._follow_switchover(channel, now_s)
         channel.leave_hot_path()
         node.channel_deadlines_s.pop(channel, None)
         node.off_primary_channels.pop(channel, None)

@@ -307,13 +307,15 @@ class DownstreamManager:
             return Refusal("unreachable", f"{plan.name} has no channel {request.channel} in epoch {plan.epoch}")
         if request.hop_count > MAX_HOP_COUNT:
             return Refusal("unreachable", f"no node within {MAX_HOP_COUNT} hops receives the channel")
-        if self._node.is_draining and kind is not RequestKind.REPAIR:
-            return Refusal("unreachable", f"{plan.name} is draining")
         if plan.directory.nodes[plan.index].role == "origin":
-            if plan.get_assignment(request.channel).node != plan.index:
+            # At a successor, the request waits for the final sequence number, which the end mark can overtake.
+            assignments = plan.get_assignment(request.channel), plan.get_planned_assignment(request.channel)
+            if all(assignment.node != plan.index for assignment in assignments):
                 return Refusal("unreachable", f"{plan.name} is not the origin of {channels[request.channel].name}")
             if not self._origin.is_started():
                 return Refusal("unreachable", f"{plan.name} waits for the epoch that confirms its start")
+        elif self._node.is_draining and kind is not RequestKind.REPAIR:
+            return Refusal("unreachable", f"{plan.name} is draining")
         return None
 
     def _is_ancestor_repairing(self, downstream: Downstream) -> bool:

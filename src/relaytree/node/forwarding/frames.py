@@ -215,7 +215,7 @@ def receive_channel_state(upstream: Upstream, state: Keepalive) -> bool:
 
 def receive_keepalive(node: NodeState, upstream: Upstream, keepalive: Keepalive) -> None:
     channel = upstream.channel
-    if not channel.is_steady:
+    if not channel.is_steady or channel.index in node.plan.former_trees:
         node.mark_changed(channel)
     if keepalive.wait_ms is not None:
         state = PacingState(keepalive.wait_ms, keepalive.lag_ms, keepalive.requested_kbps)

@@ -8,15 +8,13 @@ import msgspec
 
 from relaytree.model.meter import PrecautionaryDescriptor
 from relaytree.model.node_plan import NodeUpdate, StaleIndexes
-from relaytree.model.origin_assignment import EPOCH_SHIFT, HandoverCancellation
+from relaytree.model.origin_assignment import EPOCH_SHIFT
 from relaytree.model.records import KEYFRAME_FLAG
 from relaytree.model.refusal import Refusal
 from relaytree.model.reports import NodeReport
 from relaytree.model.sizing import REPLAY_DURATION_S, Descriptor, compute_declared_descriptor
 from relaytree.model.token_bucket import TokenBucket
 from relaytree.node.forwarding import clock_notices, frames
-from relaytree.node.forwarding.handover_deferrals import HandoverDeferrals
-from relaytree.node.forwarding.handover_fences import HandoverFences
 from relaytree.node.forwarding.pacing import (
     PEAK_RATE_FACTOR,
     FramePacer,
@@ -52,16 +50,12 @@ PEAK_BURST_BYTES = 4 * MAX_FRAME_MESSAGE_SIZE
 FAILOVER_TIMEOUT_S = 0.8 * RECOVERY_BOUND_S
 # For a publisher that starts to stand by during the silence, the planner has at least this long.
 MIN_FAILOVER_WAIT_S = RECOVERY_BOUND_S / 4
-# The same from the report of a silence, which is late if frames are rare, and from that of a final sequence number.
-FAILOVER_EPOCH_TIMEOUT_S, HANDOVER_EPOCH_TIMEOUT_S = 0.4 * RECOVERY_BOUND_S, 0.6 * RECOVERY_BOUND_S
-# The streams of a handover outlast the request for its cancellation by at least this long.
-MIN_CANCELLATION_WAIT_S = RECOVERY_BOUND_S / 8
+# The same from the report of a silence, which is late if frames are rare.
+FAILOVER_EPOCH_TIMEOUT_S = 0.4 * RECOVERY_BOUND_S
 # A new active origin waits this long for its first child, which would otherwise have to request the retained GOP.
 FIRST_CHILD_TIMEOUT_S = RECOVERY_BOUND_S / 4
 # The request during a publisher's stall covers this much more backlog, and outlasts the stall by as long.
 STALL_REQUEST_LEAD_S = KEEPALIVE_INTERVAL_S
-# A handover that began later than this after its acceptance would miss the keyframe.
-ACCEPTANCE_DURATION_S = RECOVERY_BOUND_S / 4
 
 
 @dataclass(slots=True)
@@ -84,18 +78,9 @@ class _Stream:
     frame_interval_s: float = 0.0  # A moving average.
     backdating_end_s: float = 0.0
     stale_end_s: float = 0.0  # Equals `backdating_end_s` after a long stall, until the first frame that is not stale.
-    assignment_epoch: int | None = None  # Of the latest assignment to this node, for which the counters are set.
-    handover_end_s: float = math.inf  # When the last frame before a handover has reached every edge.
-    was_handover_canceled: bool = False  # Since this node became the active origin.
+    assignment_epoch: int | None = None  # Of the assignment for which the counters are set. None after a stop.
     first_child_deadline_s: float = -math.inf
     has_unannounced_limit: bool = False  # The children do not know yet that the latest frames have expired.
-
-
-@dataclass(slots=True)
-class _PendingCancellation:
-    request: HandoverCancellation
-    start_time_s: float
-    successors: set[int]  # Those that have not confirmed their fence.
 
 
 def _is_awaiting_child(stream: _Stream, now_s: float) -> bool:
@@ -166,13 +151,6 @@ class Origin:
         self._standby_times_s: dict[int, dict[int, float]] = {}
         self.unreachable_origins: set[int] = set()  # Their entries above are the last known ones.
         self._silence_times_s: dict[int, float] = {}  # By channel: when it last left `flowing_channels`.
-        self._accepted_handovers: dict[int, float] = {}  # By channel: when the acceptance expires.
-        self._final_sequences: dict[int, int] = {}
-        self._offered_channels: set[int] = set()  # Those of this origin whose assignment `is_offered`.
-        self.deferrals = HandoverDeferrals(node.plan)
-        self.fences = HandoverFences(node.plan)
-        self._cancellations: dict[int, _PendingCancellation] = {}
-        self._directory_epoch = 0  # Of the latest update that had a directory.
         self._streams: dict[int, _Stream] = {}  # Kept without a publisher, so that counters continue.
         self._paced_streams: dict[int, _Stream] = {}  # Those in a catch-up.
         self._long_stall: tuple[float, float] | None = None  # The duration and the end of the latest one.
@@ -189,27 +167,33 @@ class Origin:
         buckets = FramePacer(now_s), TokenBucket(now_s, PEAK_BURST_BYTES)
         stream = self._streams[channel.index] = _Stream(channel, *buckets)
         stream.frame_interval_s = 1 / self._node.plan.directory.channels[channel.index].fps
-        self._apply_assignment(stream)
+        self._set_counters(stream)
         self._apply_envelope(stream)
         if self._long_stall is not None:
             _expect_burst(stream, *self._long_stall)
 
     def handle_epoch(self, update: NodeUpdate) -> None:
-        if update.directory is not None:
-            self._directory_epoch = update.epoch
-        self.fences.handle_epoch(update)
-        get_assignment, accepted = self._node.plan.get_assignment, self._accepted_handovers
-        self._accepted_handovers = {each: accepted[each] for each in accepted if get_assignment(each).is_offered}
-        # A channel without a publisher or a child has no stream yet, and must report a final sequence number too.
-        indexes = range(len(self._node.plan.directory.channels)) if update.origin_start else update.origin_assignments
-        for index in indexes if self.is_started() else ():
-            if get_assignment(index).handover_epoch and self._is_assigned(index):
-                self._get_stream(index)
         is_complete = update.base_epoch is None or update.directory is not None
         for index in self._streams if is_complete else (*update.descriptors, *update.origin_assignments):
-            if (stream := self._streams.get(index)) is not None:
-                self._apply_assignment(stream)
-                self._apply_envelope(stream)
+            self.apply_assignment(index)
+
+    def apply_assignment(self, index: int) -> None:
+        if (stream := self._streams.get(index)) is not None:
+            self._set_counters(stream)
+            self._apply_envelope(stream)
+
+    def stop_channel(self, index: int, end_watermark: int) -> int:
+        """End this origin's part in a switchover irrevocably, and return the final sequence number."""
+        stream = self._get_stream(index)
+        self._node.plan.leave_former_tree(index)
+        stream.assignment_epoch, stream.first_child_deadline_s = None, -math.inf
+        self._release_frames(stream, self._node.clock())
+        stream.channel.watermark = stream.channel.keepalive_watermark = end_watermark
+        self.send_end_mark(stream.channel)
+        return stream.channel.buffer.last_sequence
+
+    def send_end_mark(self, channel: Channel) -> None:
+        frames.forward_keepalive(self._node, channel, frames.create_keepalive(channel))
 
     def discard_indexes(self, stale: StaleIndexes) -> None:
         for index in stale.channels:
@@ -217,12 +201,7 @@ class Origin:
             if (stream := self._paced_streams.pop(index, None)) is not None:
                 stream.pacer.clear_frames()
             self._descriptors.pop(index, None)
-            self._final_sequences.pop(index, None)
-            self._cancellations.pop(index, None)
             self.flowing_channels.discard(index)
-            self._accepted_handovers.pop(index, None)
-            self._offered_channels.discard(index)
-            self.deferrals.end_deferral(index)
 
     def report_input(self, index: int, descriptor: Descriptor, is_flowing: bool) -> None:
         if (descriptor, is_flowing) != (self._descriptors.get(index), index in self.flowing_channels):
@@ -237,66 +216,15 @@ class Origin:
         self._standby_times_s[origin] = {index: times_s.get(index, now_s) for index in indexes}
         self.unreachable_origins.discard(origin)
 
-    def accept_handover(self, index: int) -> None:
-        self._accepted_handovers[index] = self._node.clock() + ACCEPTANCE_DURATION_S
-        self._node.report_callback()
-
-    def collect_keyframe_polls(self) -> dict[int, list[int]]:
-        """Return by successor the channels whose `KeyframeSchedule` the caller must pass to `deferrals`."""
-        channels: dict[int, list[int]] = {}
-        for index in (*self._node.plan.deferred_handovers, *self._offered_channels):
-            for successor in self._list_other_origins(index):
-                channels.setdefault(successor, []).append(index)
-        self.deferrals.set_polled_channels(channels)
-        return channels
-
-    def collect_cancellations(self, has_leader: bool) -> dict[int, list[HandoverCancellation]]:
-        """Begin to cancel the handovers whose epoch is overdue. Return the unconfirmed requests by successor."""
-        plan, now_s, requests = self._node.plan, self._node.clock(), dict[int, list[HandoverCancellation]]()
-        timeout_s = HANDOVER_EPOCH_TIMEOUT_S if has_leader else HANDOVER_EPOCH_TIMEOUT_S / 2
-        for index in (self._final_sequences.keys() & self.flowing_channels) - plan.assignment_conflicts.keys():
-            stream, handover_epoch = self._streams[index], plan.get_assignment(index).handover_epoch
-            # A leader whose steps all exceed the timeout would otherwise never complete a handover.
-            is_due = now_s >= stream.handover_end_s + timeout_s and not (has_leader and stream.was_handover_canceled)
-            if is_due and index not in self._cancellations and (successors := self._find_successors(index)):
-                request = HandoverCancellation(index, handover_epoch, self._final_sequences[index])
-                self._cancellations[index] = _PendingCancellation(request, now_s, successors)
-        for cancellation in self._cancellations.values():
-            for successor in cancellation.successors:
-                requests.setdefault(successor, []).append(cancellation.request)
-        return requests
-
-    def confirm_cancellation(self, successor: int, request: HandoverCancellation) -> None:
-        """Record the fence of `successor`. After the last one, the channel is published again."""
-        cancellation = self._cancellations.get(request.channel)
-        if cancellation is not None and cancellation.request == request:
-            cancellation.successors.discard(successor)
-            if not cancellation.successors:
-                self._node.plan.canceled_handovers[request.channel] = request.handover_epoch
-                self._streams[request.channel].was_handover_canceled = True
-                self._node.report_callback()
-
-    def _find_successors(self, index: int) -> set[int]:
-        """Return the other origins of a channel as of its `handover_epoch`, or none if they are unknown."""
-        if self._directory_epoch > self._node.plan.get_assignment(index).handover_epoch:
-            return set()
-        return set(self._list_other_origins(index))
-
-    def _list_other_origins(self, index: int) -> list[int]:
-        plan, definition = self._node.plan, self._node.plan.directory.channels[index]
-        return [
-            each for each in (definition.origin, definition.backup_origin) if each is not None and each != plan.index
-        ]
+    def has_standby_publisher(self, index: int) -> bool:
+        return any(index in times_s for times_s in self._standby_times_s.values())
 
     def complete_report(self, report: NodeReport) -> None:
-        plan, now_s = self._node.plan, self._node.clock()
-        report.accepted_handovers = sorted(index for index, end_s in self._accepted_handovers.items() if now_s < end_s)
+        plan = self._node.plan
         waiting_channels = {index for index, stream in self._paced_streams.items() if stream.pacer.frames}
         report.published_channels = sorted(self.flowing_channels | waiting_channels)
         connected_channels = {index for index, stream in self._streams.items() if stream.channel.has_publisher}
         report.stalled_channels = tuple(sorted(connected_channels.difference(report.published_channels)))
-        report.final_sequences = dict(self._final_sequences)
-        report.canceled_handovers = tuple(filter(plan.can_publish, self._final_sequences))
         for index, measured in self._descriptors.items():
             descriptor = Descriptor(measured.mean_kbps, measured.burst_kbit, measured.deviation_kbps)
             if descriptor != plan.get_descriptor(index) and plan.can_publish(index):
@@ -412,7 +340,7 @@ class Origin:
             self._node.note_slow_path(channel)
             self._withhold_waiting_frames(stream)
         while pacer.frames and not _is_awaiting_child(stream, now_s):
-            # A frame that is partly sent is completed before a handover, or the next origin would reuse its number.
+            # A frame that is partly sent is completed before a switchover, or the next origin would reuse its number.
             frame = pacer.frames[0]
             size = pacer.consume_tokens() if can_publish and channel.queues else frame.unsent_size
             if not size:
@@ -450,16 +378,11 @@ class Origin:
             frames.withhold_frame(self._node, channel, sequence, message)
 
     def send_due_keepalives(self, now_s: float) -> None:
-        for index in list(self._node.plan.deferred_handovers):
-            self._stop_for_handover(self._streams[index])
         for stream in self._streams.values():
             if stream.source.stall_time_s <= now_s or stream.stall_request_kbps:
                 self._update_stall_request(stream, now_s)
             if stream.keepalive_time_s <= now_s and stream.channel.queues:
                 self.send_keepalive(stream.channel)
-            if stream.handover_end_s <= now_s and stream.channel.index not in self._final_sequences:
-                self._final_sequences[stream.channel.index] = stream.channel.buffer.last_sequence
-                self._node.report_callback()
 
     def _update_stall_request(self, stream: _Stream, now_s: float) -> None:
         """Request the rate for a backlog before it arrives, so that it waits for no epoch and no round trip."""
@@ -483,7 +406,7 @@ class Origin:
             and channel.has_publisher
             and not stream.is_end_pending
             and self._node.plan.can_publish(channel.index)
-            and not any(channel.index in times_s for times_s in self._standby_times_s.values())
+            and not self.has_standby_publisher(channel.index)
         )
 
     def send_keepalive(self, channel: Channel, is_idle: bool = True) -> None:
@@ -510,84 +433,55 @@ class Origin:
     def _compute_failover_deadline_s(self, stream: _Stream) -> float:
         """Return when the streams of a silent channel end, because a publisher waits for an epoch; else infinity."""
         index, frame_time_s = stream.channel.index, max(stream.frame_time_s, stream.release_time_s)
-        if index in self.flowing_channels or stream.pacer.frames:  # It is silent only during a handover.
-            if self._node.plan.can_publish(index):
-                return math.inf
-            if stream.handover_end_s < math.inf:
-                return self._compute_handover_deadline_s(stream)
-            return frame_time_s + FAILOVER_TIMEOUT_S  # Its assignment is of lost epochs.
+        if index in self.flowing_channels or stream.pacer.frames:
+            return math.inf if self._node.plan.can_publish(index) else frame_time_s + FAILOVER_TIMEOUT_S
         # A leader knows whether an unreachable origin still has its publisher, and then fails over.
         origins = self._standby_times_s.keys() - (self.unreachable_origins if self._node.has_leader else set())
         standby_time_s = min((self._standby_times_s[each].get(index, math.inf) for each in origins), default=math.inf)
         epoch_deadline_s = self._silence_times_s.get(index, -math.inf) + FAILOVER_EPOCH_TIMEOUT_S
         return max(frame_time_s + FAILOVER_TIMEOUT_S, standby_time_s + MIN_FAILOVER_WAIT_S, epoch_deadline_s)
 
-    def _compute_handover_deadline_s(self, stream: _Stream) -> float:
-        index, deadline_s = stream.channel.index, stream.handover_end_s + HANDOVER_EPOCH_TIMEOUT_S
-        if index in self._cancellations:
-            return max(deadline_s, self._cancellations[index].start_time_s + MIN_CANCELLATION_WAIT_S)
-        may_cancel = self._find_successors(index) and not stream.was_handover_canceled
-        return deadline_s + MIN_CANCELLATION_WAIT_S if may_cancel else deadline_s
-
     def _advance_watermark(self, channel: Channel) -> bool:
         """Return whether the watermark, which bounds the sequence numbers, stays below those of a later process.
 
         A later process starts at an epoch above the adopted one, so a counter may pass 2^32 once any epoch follows.
         """
-        if (channel.watermark + 1) >> EPOCH_SHIFT > (self._node.plan.epoch or 0):
+        plan = self._node.plan
+        is_switching = channel.index in plan.former_trees
+        max_epoch = plan.get_planned_assignment(channel.index).epoch - 1 if is_switching else plan.epoch or 0
+        if (channel.watermark + 1) >> EPOCH_SHIFT > max_epoch:
             return False
         channel.watermark += 1
         return True
 
     def _is_assigned(self, index: int) -> bool:
-        return self._node.plan.get_assignment(index).node == self._node.plan.index
+        assignment = self._node.plan.get_assignment(index)
+        return assignment.node == self._node.plan.index and assignment.switchover is None
 
-    def _apply_assignment(self, stream: _Stream) -> None:
+    def _set_counters(self, stream: _Stream) -> None:
         """Raise the counters above those of the previous origin, and of an earlier process of this one."""
         plan, channel = self._node.plan, stream.channel
         assignment, start = plan.get_assignment(channel.index), plan.origin_start
         assert start is not None
-        is_offered = assignment.is_offered and assignment.node == plan.index
-        (self._offered_channels.add if is_offered else self._offered_channels.discard)(channel.index)
-        if assignment.handover_epoch != plan.deferred_handovers.get(channel.index):
-            self.deferrals.end_deferral(channel.index)
-        if (assignment.node, assignment.epoch) != (plan.index, stream.assignment_epoch):
-            final_sequence = self._final_sequences.pop(channel.index, None)
-            self._cancellations.pop(channel.index, None)
-            was_canceled = plan.canceled_handovers.pop(channel.index, None) is not None
-            is_uninterrupted = (
-                was_canceled and assignment.node == plan.index and assignment.last_sequence == final_sequence
-            )
-            if not is_uninterrupted:
-                stream.pacer.clear_frames()
-            stream.handover_end_s = math.inf
-            if assignment.node != plan.index:
-                stream.was_handover_canceled = False
-                return
-            stream.assignment_epoch = assignment.epoch
-            if channel.index in self.flowing_channels and start.epoch < assignment.epoch:
-                stream.first_child_deadline_s = self._node.clock() + FIRST_CHILD_TIMEOUT_S
-            # A channel that is added again after a loss of epochs must not repeat its earlier numbers.
-            first_epoch = max(start.epoch, assignment.epoch, plan.channel_epochs.get(channel.index, 0))
-            channel.watermark = channel.keepalive_watermark = first_epoch << EPOCH_SHIFT
-            if not is_uninterrupted:
-                sequence = assignment.last_sequence
-                is_fenced = sequence != final_sequence and self.fences.is_fenced(channel.index, sequence)
-                is_continued = sequence and start.epoch < assignment.epoch and not is_fenced
-                channel.buffer.abandon_frames_before(sequence + 1 if is_continued else channel.watermark)
-                channel.ended_sequence = channel.buffer.last_sequence
-        if assignment.handover_epoch and stream.handover_end_s == math.inf:
-            self._stop_for_handover(stream)
-
-    def _stop_for_handover(self, stream: _Stream) -> None:
-        """Stop publishing, unless the handover would then miss the successor's keyframe."""
-        plan, index, now_s = self._node.plan, stream.channel.index, self._node.clock()
-        successors = [each for each in self._list_other_origins(index) if each not in self.unreachable_origins]
-        may_defer = index in self.flowing_channels and index not in plan.assignment_conflicts
-        if not (may_defer and self.deferrals.defer_stop(index, successors, self._node.has_leader, now_s)):
-            self.deferrals.end_deferral(index)
-            delay_s = plan.get_assignment(index).get_handover_delay_s(plan.directory.channels[index])
-            stream.handover_end_s = now_s + delay_s
+        if not self._is_assigned(channel.index):
+            stream.pacer.clear_frames()
+            return
+        if assignment.epoch == stream.assignment_epoch:
+            return
+        is_resumed = stream.assignment_epoch is not None and stream.assignment_epoch == assignment.resumed_epoch
+        stream.assignment_epoch = assignment.epoch
+        # A channel that is added again after a loss of epochs must not repeat its earlier numbers.
+        first_epoch = max(start.epoch, assignment.epoch, plan.channel_epochs.get(channel.index, 0))
+        channel.watermark = channel.keepalive_watermark = first_epoch << EPOCH_SHIFT
+        self._node.mark_changed(channel)
+        if is_resumed:
+            return
+        stream.pacer.clear_frames()
+        if channel.index in self.flowing_channels and start.epoch < assignment.epoch:
+            stream.first_child_deadline_s = self._node.clock() + FIRST_CHILD_TIMEOUT_S
+        is_continued = assignment.last_sequence and start.epoch < assignment.epoch
+        channel.buffer.abandon_frames_before(assignment.last_sequence + 1 if is_continued else channel.watermark)
+        channel.ended_sequence = channel.buffer.last_sequence
 
     def _get_stream(self, index: int) -> _Stream:
         if index not in self._streams:

@@ -310,15 +310,15 @@ class UpstreamManager:
         # The former origin or a parent may have adopted the epoch first, and closed the subscription.
         loss_age_s = 0.0 if channel.loss_time_s is None else self._node.clock() - channel.loss_time_s
         was_served = channel.last_parent != NO_NODE and loss_age_s < timing.OVERLAP_DURATION_S
-        channel.has_missed_failover = is_late and was_served and not assignment.last_sequence
+        channel.has_missed_failover = is_late and was_served and assignment.is_failover
         max_silence_s = 2 * timing.SUSPICION_TIMEOUT_S + 1 / self._node.plan.directory.channels[channel.index].fps
         min_frame_time_s = self._node.clock() - max_silence_s
         was_live = was_served and channel.buffer.table.has_advanced_since(channel.buffer.slot, min_frame_time_s)
-        channel.was_live_at_failover = was_live and not assignment.last_sequence
+        channel.was_live_at_failover = was_live and assignment.is_failover
         for upstream in reversed(channel.get_upstreams()):
             self.close_upstream(upstream)
         channel.watermark, channel.loss_time_s = watermark, None
-        if not assignment.last_sequence:
+        if assignment.is_failover:
             channel.buffer.abandon_frames_before(watermark)
         if channel.last_parent != NO_NODE:  # The primary parent has not failed, so the repair asks it first.
             channel.last_parent = former_origin

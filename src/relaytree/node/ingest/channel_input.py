@@ -8,19 +8,13 @@ import math
 from collections import deque
 from typing import Literal
 
-from relaytree.model.origin_assignment import KeyframeSchedule
 from relaytree.model.records import KEYFRAME_FLAG, MAX_FRAME_SIZE_BYTES
 from relaytree.model.refusal import Refusal
 from relaytree.model.sizing import REPLAY_DURATION_S, compute_declared_descriptor
 from relaytree.node.ingest.stream_meter import StreamMeter
+from relaytree.node.ingest.switchover_timing import SwitchoverTiming
 from relaytree.node.interface import DataPlane, FrameSource
-from relaytree.node.timing import (
-    ACCEPTANCE_WINDOW_S,
-    HANDOVER_LEAD_S,
-    MAX_HANDOVER_KEYFRAME_WAIT_S,
-    MAX_KEYFRAME_WAIT_S,
-    RECOVERY_BOUND_S,
-)
+from relaytree.node.timing import MAX_KEYFRAME_WAIT_S, RECOVERY_BOUND_S
 
 Role = Literal["main", "backup"]
 Frame = tuple[bytes, int, float, int]  # Payload, flags, and its arrival on the monotonic and on the wall clock.
@@ -87,20 +81,6 @@ class Publisher:
         elif self.retained_frames:
             self.retained_frames.append(frame)
 
-    def predict_keyframes(self, min_interval_s: float, now_s: float) -> KeyframeSchedule | None:
-        """Return None if the stream has no keyframes, or they are at most `min_interval_s` apart."""
-        # A scene cut shortens one interval, and says nothing about the next.
-        intervals_s, age_s = self.keyframe_intervals_s, now_s - self.keyframe_time_s
-        if (interval_s := max(intervals_s, default=math.inf)) <= min_interval_s or age_s == math.inf:
-            return None
-        is_on_schedule = age_s - ACCEPTANCE_WINDOW_S < interval_s < math.inf
-        # After a scene cut, some encoders keep their schedule of keyframes and others restart it.
-        if not is_on_schedule or intervals_s[-1] < interval_s - MAX_KEYFRAME_WAIT_S:
-            return KeyframeSchedule(None, interval_s)
-        # With jitter, the shortest interval counts: a keyframe that comes later only lengthens the pause.
-        interval_s = min(each for each in intervals_s if each >= max(interval_s - MAX_KEYFRAME_WAIT_S, interval_s / 2))
-        return KeyframeSchedule(self.keyframe_time_s + interval_s, interval_s)
-
 
 class ChannelInput:
     """After a change of `publishers`, and at `deadline_s`, call `update_state`."""
@@ -117,6 +97,7 @@ class ChannelInput:
         self._declared_descriptor = compute_declared_descriptor(data_plane.plan.directory.channels[channel])
         self._has_publisher = self._is_flowing = False
         self._was_origin_inactive = False  # Since the latest published frame.
+        self._switchover: SwitchoverTiming | None = None  # Of the latest switchover to this origin.
 
     def is_published(self, publisher: Publisher) -> bool:
         return publisher is self._selected and self._data_plane.plan.can_publish(self._channel)
@@ -164,7 +145,6 @@ class ChannelInput:
             publisher.retain_frame(frames[0], now_s)
             if publisher is self._selected:
                 self._was_origin_inactive = True
-                self._accept_timely_handover(publisher, now_s)
             return None
         if publisher.is_standing_by:
             publisher.retain_frame(frames[0], now_s)
@@ -182,11 +162,14 @@ class ChannelInput:
             publisher.source.stall_time_s = now_s + self._get_frame_interval_s(publisher) + MIN_STALL_DURATION_S
         return None
 
-    def predict_standby_keyframes(self, now_s: float) -> KeyframeSchedule | None:
-        """Return None without a ready publisher, or if a handover may end at any time without a replay."""
-        if self._selected is None or not self._is_flowing or not self._selected.keyframe_intervals_s:
-            return None
-        return self._selected.predict_keyframes(MAX_HANDOVER_KEYFRAME_WAIT_S, now_s)
+    def schedule_switchover(self, lead_s: float, now_s: float) -> bool:
+        """Return whether the predecessor should stop now, which is `lead_s` before this origin can send a frame."""
+        publisher, epoch = self._selected, self._data_plane.plan.get_planned_assignment(self._channel).epoch
+        if self._switchover is None or self._switchover.epoch != epoch:
+            self._switchover = SwitchoverTiming(epoch, now_s)
+        if publisher is None or not self._is_flowing:
+            return False
+        return self._switchover.schedule_stop(publisher.keyframe_time_s, publisher.keyframe_intervals_s, lead_s, now_s)
 
     def discard_waiting_frames(self, publisher: Publisher) -> None:
         """The frames of a publisher that is replaced or rejected must not delay those of its successor."""
@@ -202,7 +185,7 @@ class ChannelInput:
         definition, active_origin = plan.directory.channels[self._channel], plan.get_assignment(self._channel).node
         self._declared_interval_s = 1 / definition.fps
         has_publisher = any(now_s < each.frame_time_s + PUBLISHER_IDLE_TIMEOUT_S for each in publishers)
-        has_publisher &= not plan.is_channel_closed(self._channel)
+        has_publisher &= not plan.is_origin_closed
         if has_publisher != self._has_publisher:
             self._has_publisher = has_publisher
             self._data_plane.set_publisher_state(self._channel, has_publisher)
@@ -220,8 +203,6 @@ class ChannelInput:
             self._release_time_s = now_s + DESCRIPTOR_RETENTION_S
             self._declared_descriptor = compute_declared_descriptor(definition)
             times_s = [*silence_times_s.values(), *(each.flow_start_s + start_delay_s for each in flowing)]
-            if not is_active and self._selected is not None and self._selected in flowing:
-                times_s.append(self._accept_timely_handover(self._selected, now_s))
             self.deadline_s = min(each for each in (*times_s, now_s + TAKEOVER_TIMEOUT_S) if each > now_s)
         elif now_s < self._release_time_s and self._declared_descriptor == compute_declared_descriptor(definition):
             self.deadline_s = self._release_time_s
@@ -258,39 +239,20 @@ class ChannelInput:
         offset_s = _ACTIVE_SILENCE_DELAY_S if is_active else -_INACTIVE_SILENCE_LEAD_S
         return publisher.frame_time_s + self._get_silence_timeout_s(publisher) + offset_s
 
-    def _accept_timely_handover(self, publisher: Publisher, now_s: float) -> float:
-        """Accept an offered handover if it would end just before a keyframe, so that no frame is replayed or late.
-
-        Otherwise return when that is next the case, or infinity if that is unknown.
-        """
-        plan = self._data_plane.plan
-        if not (assignment := plan.get_assignment(self._channel)).is_offered:
-            return math.inf
-        if (schedule := publisher.predict_keyframes(ACCEPTANCE_WINDOW_S, now_s)) is not None:
-            if schedule.next_time_s is None:
-                return math.inf
-            duration_s = assignment.get_handover_delay_s(plan.directory.channels[self._channel]) + HANDOVER_LEAD_S
-            if (lateness_s := (now_s + duration_s - schedule.next_time_s) % schedule.interval_s) >= ACCEPTANCE_WINDOW_S:
-                return now_s + schedule.interval_s - lateness_s + ACCEPTANCE_WINDOW_S / 10
-        self._data_plane.accept_handover(self._channel)
-        return math.inf
-
     def _select_first_frames(self, publisher: Publisher, frame: Frame, now_s: float) -> list[Frame]:
         """Return what a publisher that takes over begins with, ending with `frame`; nothing to wait for a keyframe."""
         plan, age_s = self._data_plane.plan, now_s - publisher.keyframe_time_s
         definition = plan.directory.channels[self._channel]
         assignment = plan.get_assignment(self._channel)
-        is_failover = self._was_origin_inactive and not (assignment.last_sequence or assignment.handover_epoch)
+        is_failover = self._was_origin_inactive and assignment.is_failover
         # The gap marker of a failover tells a client of the frames API to wait for a keyframe.
         if age_s == math.inf or (is_failover and not publisher.is_transport_stream):
             return [frame]
+        timing = self._switchover if self._was_origin_inactive else None
+        if timing and timing.epoch == assignment.epoch and timing.is_keyframe_awaited(age_s, now_s):
+            return []
         interval_s = max(publisher.keyframe_intervals_s, default=math.inf)
-        if self._was_origin_inactive and not is_failover:
-            # A handover is no fault, so only a keyframe that is still on time is better than a slightly longer pause.
-            timely_age_s = min(definition.delay_bound_ms / 4000, MAX_KEYFRAME_WAIT_S)
-            max_age_s = max(interval_s - MAX_HANDOVER_KEYFRAME_WAIT_S, timely_age_s)
-        else:
-            max_age_s = max(interval_s, definition.keyframe_interval_s) - MAX_KEYFRAME_WAIT_S
+        max_age_s = max(interval_s, definition.keyframe_interval_s) - MAX_KEYFRAME_WAIT_S
         backlog_bytes = sum(len(retained[0]) for retained in publisher.retained_frames[:-1])
         if not self._data_plane.can_drain_backlog(self._channel, backlog_bytes):
             return []

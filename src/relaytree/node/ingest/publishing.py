@@ -15,7 +15,6 @@ from aiohttp import hdrs, web
 
 from relaytree.model.errors import InputError
 from relaytree.model.node_plan import StaleIndexes
-from relaytree.model.origin_assignment import KeyframeSchedule
 from relaytree.model.records import KEYFRAME_FLAG, RecordKind, RecordParser, RecordSizeError
 from relaytree.model.refusal import Refusal
 from relaytree.model.sizing import compute_envelope
@@ -107,8 +106,8 @@ class PublishingService:
         for publication in (*self.publications.values(), *self._replacements.values()):
             publication.abort(HttpError(503, refusal.reason, refusal.message))
 
-    def predict_standby_keyframes(self, channel: int, now_s: float) -> KeyframeSchedule | None:
-        return self._inputs[channel].predict_standby_keyframes(now_s) if channel in self._inputs else None
+    def schedule_switchover(self, channel: int, lead_s: float) -> bool:
+        return channel in self._inputs and self._inputs[channel].schedule_switchover(lead_s, time.monotonic())
 
     def describe_publishers(self, role: Role) -> dict[str, dict[str, object]]:
         """Return the status of the publishers with `role`, by channel name."""

@@ -13,6 +13,7 @@ A source that is not ready answers with `NOT_READY_ANSWER`, whose first byte alo
 A hello with `MANAGEMENT_MAGIC` starts no link, but a connection of `control.peers`.
 """
 
+import copy
 import hmac
 import math
 import secrets
@@ -72,6 +73,12 @@ class Handshake:
     def verify_proof(self, message: bytes) -> None:
         if not hmac.compare_digest(self.append_proof(message[:-PROOF_SIZE]), message):
             raise LinkProtocolError("the peer's proof does not match this cluster's link secret and the source's name")
+
+    def fork_transcript(self, label: bytes) -> "Handshake":
+        fork = copy.copy(self)
+        fork._transcript = self._transcript.copy()
+        fork._transcript.update(label)
+        return fork
 
     def append_proof(self, fields: bytes) -> bytes:
         self._transcript.update(fields)
