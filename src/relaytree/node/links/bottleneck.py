@@ -14,6 +14,8 @@ from relaytree.node.timing import CHECK_INTERVAL_S, EVIDENCE_DURATION_S, HEARTBE
 
 _RETENTION_S = 2.5  # Above a common keyframe interval.
 _MIN_LAG_GROWTH_S = 0.004
+# Jitter can cause a lag of this multiple of the longest recent wait, up to the second value.
+_JITTER_FACTOR, _MAX_JITTER_LAG_S = 5, 0.06
 _MAX_RATE_GROWTH_FACTOR = 1.25
 # A busy sender also leaves a message incomplete, but not this often in `_RETENTION_S`.
 _MIN_WAIT_COUNT = 4
@@ -61,6 +63,8 @@ class BottleneckDetector:
         """Return the rate of a bottleneck that has been full for `EVIDENCE_DURATION_S`, or infinity."""
         last = self._samples[0]
         if last.lag_s <= MIN_QUEUE_LAG_S or self._samples[-1].time_s > last.time_s - EVIDENCE_DURATION_S:
+            return math.inf
+        if last.lag_s <= min(_JITTER_FACTOR * max(sample.max_wait_s for sample in self._samples), _MAX_JITTER_LAG_S):
             return math.inf
         samples = self._list_samples(last.time_s - EVIDENCE_DURATION_S)
         if (middle := len(samples) // 2) < 2:

@@ -70,6 +70,8 @@ def _is_probe_premature(node: NodeState, estimator: CapacityEstimator, rate_kbps
     if estimator.compute_recent_rate_kbps() > REFUTATION_FACTOR * capacity_kbps:
         return False
     links = [link for link in node.incoming_links.values() if estimator in (link.capacity, node.overload.ingress)]
+    if any(link.bottleneck.has_headroom(capacity_kbps, now_s) for link in links):
+        return False
     if _has_backlog(links, now_s):
         return True
     probe_kbps = sum(probe.rate_kbps for link in links for probe in link.upstreams.values() if probe.admission_state)
