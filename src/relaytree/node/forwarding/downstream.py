@@ -9,6 +9,7 @@ from relaytree.model.refusal import Refusal
 from relaytree.model.sizing import Load, compute_channel_load
 from relaytree.node.forwarding import clock_notices, frames
 from relaytree.node.forwarding.origin import Origin
+from relaytree.node.forwarding.origin_switchover import is_origin_for_request
 from relaytree.node.forwarding.parent_selection import find_fallback_parents
 from relaytree.node.forwarding.state import Channel, Downstream, NodeState, OutgoingLink, Overdraft, Phase
 from relaytree.node.forwarding.upstream import MAX_HOP_COUNT, UpstreamManager
@@ -308,9 +309,7 @@ class DownstreamManager:
         if request.hop_count > MAX_HOP_COUNT:
             return Refusal("unreachable", f"no node within {MAX_HOP_COUNT} hops receives the channel")
         if plan.directory.nodes[plan.index].role == "origin":
-            # At a successor, the request waits for the final sequence number, which the end mark can overtake.
-            assignments = plan.get_assignment(request.channel), plan.get_planned_assignment(request.channel)
-            if all(assignment.node != plan.index for assignment in assignments):
+            if not is_origin_for_request(self._node, request):
                 return Refusal("unreachable", f"{plan.name} is not the origin of {channels[request.channel].name}")
             if not self._origin.is_started():
                 return Refusal("unreachable", f"{plan.name} waits for the epoch that confirms its start")

@@ -193,6 +193,7 @@ class Origin:
         return stream.channel.buffer.last_sequence
 
     def send_end_mark(self, channel: Channel) -> None:
+        channel.keepalive_time_ms = round(1000 * self._node.clock())
         frames.forward_keepalive(self._node, channel, frames.create_keepalive(channel))
 
     def discard_indexes(self, stale: StaleIndexes) -> None:

@@ -19,7 +19,7 @@ from relaytree.model.origin_assignment import EPOCH_SHIFT, FinalSequence, Switch
 from relaytree.model.reports import NodeReport
 from relaytree.node.forwarding.origin import Origin
 from relaytree.node.forwarding.state import Channel, NodeState
-from relaytree.node.links.wire import RequestKind
+from relaytree.node.links.wire import Prepare, RequestKind, Subscribe
 from relaytree.node.recovery import missing_frames
 from relaytree.node.recovery.ranges import OPEN_END
 from relaytree.node.timing import CHILD_TIMEOUT_S, KEEPALIVE_INTERVAL_S, PARENT_TIMEOUT_S, RECOVERY_BOUND_S
@@ -47,7 +47,21 @@ def has_former_tree_ended(node: NodeState, channel: Channel, now_s: float) -> bo
 
 
 def has_end_mark(node: NodeState, channel: Channel) -> bool:
-    return channel.keepalive_watermark >= node.plan.get_planned_assignment(channel.index).epoch << EPOCH_SHIFT
+    return channel.keepalive_watermark >= node.plan.get_planned_assignment(channel.index).epoch << EPOCH_SHIFT > 0
+
+
+def is_origin_for_request(node: NodeState, request: Prepare | Subscribe) -> bool:
+    """Return whether this origin admits `request`.
+
+    At a successor it waits for the final sequence number, which the end mark can overtake. A predecessor that has
+    stopped gives its last frames and the end mark to a child that has missed them.
+    """
+    plan, channel = node.plan, node.channels.get(request.channel)
+    if plan.index in (plan.get_assignment(request.channel).node, plan.get_planned_assignment(request.channel).node):
+        return True
+    if channel is None or not isinstance(request, Subscribe):
+        return False
+    return has_end_mark(node, channel) and request.watermark < channel.watermark
 
 
 @dataclass(slots=True)
@@ -57,6 +71,7 @@ class _Progress:
     epoch: int
     switchover: Switchover
     update_time_s: float  # When an epoch last changed `switchover`.
+    had_children: bool  # When the switchover began. Those that leave later may be repairing the former tree.
     final_sequence: int | None = None
 
 
@@ -78,7 +93,8 @@ class OriginSwitchovers:
             assignment = plan.get_planned_assignment(index)
             if (switchover := assignment.switchover) and plan.index in (assignment.node, switchover.predecessor):
                 if progress is None or progress.epoch != assignment.epoch:
-                    progress = _Progress(assignment.epoch, switchover, now_s)
+                    has_children = index in self._node.channels and bool(self._node.channels[index].downstreams)
+                    progress = _Progress(assignment.epoch, switchover, now_s, has_children)
                     self._node.report_callback()
                 elif progress.switchover != switchover:
                     progress.switchover, progress.update_time_s = switchover, now_s
@@ -159,8 +175,8 @@ class OriginSwitchovers:
 
         If that origin is unreachable, the planner passes the final sequence number on.
         """
-        channel, successor = self._node.channels.get(index), self._node.plan.get_planned_assignment(index).node
-        is_in_use = index in self._origin.flowing_channels and channel is not None and bool(channel.downstreams)
+        successor = self._node.plan.get_planned_assignment(index).node
+        is_in_use = index in self._origin.flowing_channels and progress.had_children
         start_s = max(progress.update_time_s, self._leaderless_time_s, self._request_times_s.get(successor, -math.inf))
         return progress.switchover.is_urgent or not is_in_use or now_s >= start_s + CHILD_TIMEOUT_S
 
