@@ -28,3 +28,5 @@ or up to a GOP away. The channel still stops if the successor is unreachable, or
 An origin that cannot reach its successor cannot tell a lost epoch from one that the successor has adopted, so publishing could give one number two frames.
 
 **Tests.** `tests/node/forwarding/test_handover_cancellation.py`, and `test_drain_outlasts_a_planner_outage_during_its_handover` in `tests/end_to_end/test_origin_changes.py`.
+
+**Closed** by [a change of origin without an epoch in its pause](origin-switchover.md).

@@ -1,4 +1,4 @@
-# DA3: with slow planner disks, the drain of an origin gives a gap marker (open)
+# DA3: with slow planner disks, the drain of an origin gives a gap marker
 
 **Finder.** An independent tester (a model), on real processes.
 
@@ -18,3 +18,5 @@ It only moves the threshold, and a canceled handover then exceeds the 2 s within
 A fix needs one of B5's designs, or a handover without an epoch in its pause.
 
 **Test.** `test_slow_epoch_of_a_working_leader_causes_no_gap` in `tests/node/forwarding/test_handover_cancellation.py`, an expected failure.
+
+**Closed** by [a change of origin without an epoch in its pause](origin-switchover.md).

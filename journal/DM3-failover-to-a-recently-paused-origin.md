@@ -1,4 +1,4 @@
-# DM3: a failover to a recently paused origin ends its streams (open)
+# DM3: a failover to a recently paused origin ends its streams
 
 **Finder.** An independent tester (a model), on real processes.
 
@@ -11,3 +11,5 @@ on a slow path into `end`, also the one that a failover always has.
 **Open.** No fix was attempted. Exempting that gap must not let one come over 2 s after a throttle of the former origin.
 
 **Test.** An expected failure in `tests/end_to_end/test_idle_successor_faults.py`.
+
+**Closed** by [a change of origin without an epoch in its pause](origin-switchover.md).

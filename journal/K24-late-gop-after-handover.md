@@ -1,4 +1,4 @@
-# K24: a handover delivered a GOP late (partly open)
+# K24: a handover delivered a GOP late
 
 Found by the project's own runs. A reading of the code added the scene cut.
 
@@ -18,3 +18,5 @@ A full fix needs the trees of both origins at once. Origins that cannot reach ea
 
 **Tests.** `tests/end_to_end/test_handover_with_slow_epochs.py`, `tests/node/forwarding/test_handover_deferrals.py`, and
 `tests/node/ingest/test_origin_readiness.py::test_handover_*`, with the open part as an expected failure.
+
+**Closed** by [a change of origin without an epoch in its pause](origin-switchover.md).

@@ -29,6 +29,8 @@ So a failover replays only MPEG-TS, whose players see no marker. A client of the
 
 ## A planned change
 
+The [switchover](origin-switchover.md) has replaced this design.
+
 The old origin stops, waits one delay bound for its last frame to reach every edge, and reports its number. The next
 epoch lets the new origin continue from there. Draining the origin of those 48 periodic channels:
 

@@ -53,7 +53,6 @@ async def test_stall_causes_no_failover_to_an_origin_that_has_just_become_silent
     await assert_main_origin_continues(broadcast)
 
 
-@pytest.mark.xfail(reason="DM3")
 async def test_failover_to_an_origin_that_has_just_paused_twice_ends_no_stream(cluster, broadcast) -> None:
     await asyncio.sleep(1)  # Until the planner knows the backup's publisher.
     for signal_number in (signal.SIGSTOP, signal.SIGCONT) * 2:
