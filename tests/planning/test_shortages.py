@@ -124,6 +124,11 @@ def test_joins_above_the_real_capacity_are_refused_before_they_start(capacity_kb
     assert sum(bool(sinks[-1].frame_count) for sinks in cluster.sinks.values()) >= 4
 
 
+@pytest.mark.xfail(reason="K2", strict=True, raises=AssertionError)
+def test_simultaneous_first_joins_above_a_wrong_declaration_end_no_stream():
+    assert count_ended_streams(exceed_capacity(9000, 0.0)) == 0
+
+
 @pytest.mark.parametrize(
     ("rate_kbps", "is_fair", "delay_s", "interval_s"),
     [
@@ -152,7 +157,7 @@ def test_joins_avoid_a_gateway_whose_throttled_ingress_has_lost_its_channels(rat
 
 
 @pytest.mark.parametrize("delay_ms", [10, 250])
-def test_join_far_below_the_real_capacity_has_no_trial(delay_ms):
+def test_join_far_below_the_real_capacity_has_no_admission_probe(delay_ms):
     channels = [replace(create_channel(index, 2000), keyframe_ratio=15) for index in range(4)]
     scenario = Scenario(create_topology([1], create_chain(1, delay_ms), channels), np.empty(0, DEMAND_DTYPE))
     cluster = SimulatedCluster(scenario, VideoSettings(), 2.0)

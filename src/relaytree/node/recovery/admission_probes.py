@@ -28,6 +28,7 @@ from relaytree.node.timing import (
     RECOVERY_BOUND_S,
 )
 
+_MAX_PROBED_LINK_DELAY_MS = 120.0  # On a longer link, the round trips and an epoch leave no time for evidence.
 _MIN_DETECTABLE_SHARE = 0.04  # Of the node's load. A smaller excess causes no queue before a probe's deadline.
 
 
@@ -129,6 +130,7 @@ def _is_doubtful(node: NodeState, upstream: Upstream, now_s: float) -> bool:
         return True
     return (
         upstream.rate_kbps > _MIN_DETECTABLE_SHARE * ingress.load_kbps > 0
+        and link.row.fixed_delay_ms <= _MAX_PROBED_LINK_DELAY_MS
         and any(other.bottleneck.has_split_messages(now_s) for other in node.incoming_links.values())
         and not link.bottleneck.has_headroom(ingress.load_kbps + upstream.rate_kbps, now_s)
     )
@@ -146,8 +148,16 @@ def add_downstream(node: NodeState, downstream: Downstream, is_child_probing: bo
     if not egress.measured.can_carry(egress.load_kbps, now_s):
         downstream.own_admission_state = AdmissionState.ABOVE_CAPACITY
         downstream.admission_time_s = max(downstream.admission_time_s, egress.measured.start_probe(now_s))
-    elif is_child_probing or egress.is_valid(now_s):
+    elif is_child_probing or _may_delay_sibling(node, downstream, now_s):
         downstream.own_admission_state = AdmissionState.DOUBTFUL
+
+
+def _may_delay_sibling(node: NodeState, downstream: Downstream, now_s: float) -> bool:
+    egress = node.overload.egress
+    if downstream.load[0] <= _MIN_DETECTABLE_SHARE * egress.load_kbps / 2 and not egress.is_valid(now_s):
+        return False
+    siblings = (link for link in node.active_outgoing_links if link is not downstream.link)
+    return any(now_s < link.lag_report_time_s + RECOVERY_BOUND_S for link in siblings)
 
 
 def record_upstream_grant(node: NodeState, upstream: Upstream, parent_state: AdmissionState, now_s: float) -> None:

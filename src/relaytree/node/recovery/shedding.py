@@ -20,6 +20,7 @@ from relaytree.node.links.wire import LagReport, RequestKind
 from relaytree.node.recovery.admission_probes import describe_shortage, find_failure, update_probes
 from relaytree.node.recovery.trunk_shortages import TrunkShortageDetector, check_shared_trunk
 from relaytree.node.timing import (
+    ADMISSION_PROBE_DURATION_S,
     AVOIDANCE_DURATION_S,
     MAX_ADMISSION_LAG_S,
     MAX_RETRY_DELAY_S,
@@ -198,8 +199,11 @@ class LoadShedder:
     def _shed_excess(self, estimator: CapacityEstimator, links: Iterable[IncomingLink], now_s: float) -> None:
         if not estimator.is_overloaded or estimator.queue_duration_s < OVERLAP_DURATION_S:
             return
-        if now_s < estimator.measured.evidence_start_s + SUSPICION_TIMEOUT_S and not estimator.is_severely_short:
-            return  # The sender first ends the probes of its other children.
+        # The sender first ends the probes of its other children, which returns their rate to this path.
+        is_draining = estimator.compute_recent_rate_kbps() > estimator.load_kbps
+        grace_s = ADMISSION_PROBE_DURATION_S if is_draining else SUSPICION_TIMEOUT_S
+        if now_s < estimator.measured.evidence_start_s + grace_s and not estimator.is_severely_short:
+            return
         if estimator.is_relief_pending(now_s) or (estimator.is_balanced and not estimator.is_severely_short):
             return
         node, upstreams, excess_kbps = self._node, self._sort_upstreams(links, now_s), estimator.compute_excess_kbps()
