@@ -25,8 +25,8 @@ enum { FRAMES_PER_S = 30, FRAMES_PER_KEYFRAME = 60, DRAIN_TIMEOUT_S = 3 };
 enum { LINK_FRAME = 0, LINK_FRAGMENT = 1, LINK_LIVE_FRAGMENT = 3 };
 enum { RECORD_FRAME = 0, RECORD_KEEPALIVE = 3, RECORD_LATE = 5, RTMP_VIDEO = 9 };
 #define NS_PER_S 1000000000ull
-#define FIRST_SEQUENCE (1ull << 32)
-#define FIRST_WATERMARK (2ull << 32)
+#define FIRST_SEQUENCE (1ull << 26)
+#define FIRST_WATERMARK (2ull << 26)
 #define PACKED __attribute__((packed))
 
 typedef struct PACKED { uint8_t kind, flags; uint32_t length; uint64_t sequence, origin_time_us; } RecordHeader;

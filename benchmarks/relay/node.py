@@ -40,7 +40,7 @@ from relaytree.runtime.control_protocols import NODE_PROTOCOL
 from relaytree.runtime.identity import create_cluster_directory, create_endpoint
 
 RELAY, FIRST_PARENT = 1, 2
-LAST_SEQUENCE = 1 << 32  # As in load_generator.c, whose watermarks exceed those of this module.
+LAST_SEQUENCE = 1 << 26  # As in load_generator.c, whose watermarks exceed those of this module.
 EPOCH_INTERVAL_S = 1.0
 HOP_DELAY_MS = 50.0
 KEEPALIVE_INTERVAL_S = 0.1

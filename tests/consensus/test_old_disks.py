@@ -5,9 +5,11 @@ import random
 
 import pytest
 
-from relaytree.consensus.election import USABLE_EPOCH_LIMIT, compute_unused_epoch
+from relaytree.consensus.epoch_skips import compute_skip_epoch
+from relaytree.consensus.log import EpochRecord
 from relaytree.consensus.protocol import RESTORED_BALLOT
 from relaytree.consensus.witnesses import Witnesses
+from relaytree.model.origin_assignment import EPOCH_SHIFT
 from tests.support.epoch_log_simulation import SafetyChecker, Simulation
 
 
@@ -71,7 +73,6 @@ def test_one_disk_of_a_lost_history_does_not_replace_the_later_history():
     assert simulation.checker.saved_hashes.get(epoch) == epoch_hash
 
 
-@pytest.mark.xfail(reason="S2", strict=True)
 def test_second_recovery_from_a_later_disk_skips_the_first_recovery_without_a_witness():
     simulation = RollbackSimulation(0, 3)
     early_disks = simulation.copy_disks()
@@ -81,6 +82,18 @@ def test_second_recovery_from_a_later_disk_skips_the_first_recovery_without_a_wi
     simulation.restart_replicas(early_disks)
     used_epoch = simulation.save_epochs(2)[-1][0]
     simulation.restart_replicas(later_disks)
+    assert simulation.save_epochs(1)[0][0] > used_epoch
+
+
+@pytest.mark.xfail(reason="S2", strict=True, raises=AssertionError)
+def test_second_first_start_without_a_witness_reuses_no_number():
+    simulation = RollbackSimulation(0, 3)
+    used_epoch = simulation.save_epochs(2)[-1][0]
+    simulation.now_s += 60
+    simulation.checker, simulation.messages = SafetyChecker(), []
+    for index in simulation.indexes:
+        del simulation._disks[index][1:]
+        simulation.replicas[index] = simulation._create_replica(index, is_first_start=True)
     assert simulation.save_epochs(1)[0][0] > used_epoch
 
 
@@ -98,11 +111,11 @@ def test_recovery_without_a_witness_skips_an_earlier_one_with_a_witness():
     assert simulation.save_epochs(1)[0][0] > used_epoch > witnessed_epoch
 
 
-def test_restart_leaves_the_clock_margin_to_a_recovery_from_lost_disks():
+def test_recovery_by_a_slow_clock_skips_the_epochs_that_followed_a_restart():
     simulation = RollbackSimulation(0, 3)
-    simulation.restart_replicas(simulation.copy_disks())
+    simulation.restart_replicas(simulation.copy_disks(), downtime_s=100)
     last_epoch = simulation.save_epochs(2)[-1][0]
-    simulation.restart_replicas(simulation.copy_disks())
+    simulation.restart_replicas(simulation.copy_disks(), downtime_s=-50)
     for replica in simulation.replicas:
         replica.state.accepted_ballot = RESTORED_BALLOT
     assert simulation.save_epochs(1)[0][0] > last_epoch + 6000
@@ -130,5 +143,5 @@ def test_witness_of_another_hash_causes_a_skip():
 def test_skips_keep_sequence_numbers_within_63_bits():
     epoch = 1
     for _ in range(20):
-        epoch = compute_unused_epoch(epoch, elapsed_s=1e9)
-    assert epoch < USABLE_EPOCH_LIMIT == 1 << 31
+        epoch = compute_skip_epoch(EpochRecord(epoch, 0.0, ""), 0, time_s=1e11, creation_time_s=0.0)
+    assert epoch << EPOCH_SHIFT < 1 << 63

@@ -10,7 +10,7 @@ from pathlib import Path
 import pytest
 
 from relaytree.consensus import arrival_time
-from relaytree.consensus.election import MAX_EPOCHS_PER_S
+from relaytree.consensus.epoch_skips import MAX_EPOCHS_PER_S
 from relaytree.consensus.log import Log
 from relaytree.consensus.protocol import Message
 from relaytree.consensus.storage import DAMAGED_SUFFIX, DATABASE_FILE, Storage

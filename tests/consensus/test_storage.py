@@ -2,20 +2,31 @@ import os
 import random
 import shutil
 import sqlite3
+import struct
 from contextlib import closing, suppress
 from pathlib import Path
 
+import msgspec
 import pytest
 from hypothesis import given, settings
 from hypothesis import strategies as st
 
 from relaytree.consensus.backup import read_backup
-from relaytree.consensus.election import compute_unused_epoch
-from relaytree.consensus.log import HISTORY_RETENTION_S, MIN_HISTORY_ROW_COUNT, Log, create_initial_snapshot
+from relaytree.consensus.epoch_skips import compute_skip_epoch
+from relaytree.consensus.log import (
+    EPOCH_LIMIT,
+    HISTORY_RETENTION_S,
+    MIN_HISTORY_ROW_COUNT,
+    EpochRecord,
+    Log,
+    Snapshot,
+    create_initial_snapshot,
+)
 from relaytree.consensus.protocol import Ballot, Write
 from relaytree.consensus.state import DurableState
 from relaytree.consensus.storage import DATABASE_FILE, DamagedStorageError, Storage, encode_with_checksum
 from relaytree.model.errors import InputError
+from relaytree.model.origin_assignment import EPOCH_SHIFT
 from tests.support.replicas import flip_write_ahead_log_bit
 
 CLUSTER_ID = "cluster"
@@ -162,10 +173,30 @@ def test_disk_use_is_flat_under_compaction(tmp_path: Path) -> None:
 
 
 def test_backup_restored_twice_never_reuses_a_number() -> None:
+    def compute_unused_epoch(epoch: int, elapsed_s: float) -> int:
+        return compute_skip_epoch(EpochRecord(epoch, 100.0, ""), 0, 100 + elapsed_s, creation_time_s=0.0)
+
     first_start = compute_unused_epoch(500, elapsed_s=3600)
     assert first_start > 500 + 3600 * 20
     assert compute_unused_epoch(500, elapsed_s=7200) > first_start + 3600 * 20
-    assert 500 < compute_unused_epoch(500, elapsed_s=-1e9) < compute_unused_epoch(500, elapsed_s=1e10) < 1 << 31
+    assert 500 < compute_unused_epoch(500, elapsed_s=-1e9) < compute_unused_epoch(500, elapsed_s=1e10) < EPOCH_LIMIT
+
+
+@pytest.mark.parametrize("time_s", [0.0, 1.8e9, 1e10])
+@pytest.mark.parametrize("epoch", [1, 10**6, 2**31 - 10**6])
+def test_sequence_numbers_rise_across_the_upgrade_from_32_bit_epochs(epoch: int, time_s: float) -> None:
+    skip_epoch = compute_skip_epoch(EpochRecord(epoch, 1.8e9, ""), 0, time_s, creation_time_s=None)
+    assert (epoch + 1) << 32 <= skip_epoch << EPOCH_SHIFT < 1 << 63
+
+
+def test_history_of_format_version_1_continues_with_wide_epochs() -> None:
+    record = EpochRecord(7, 5.0, "ab" * 16)
+    stored = msgspec.msgpack.encode([record, b"", struct.pack("<Id16s", 7, 5.0, b"\xab" * 16)])
+    log = Log(msgspec.msgpack.decode(stored, type=Snapshot), [])
+    log.entries.append(log.create_entry(1 << 35, 6.0, b""))
+    log.compact_entries(1 << 35, b"")
+    log = Log(msgspec.msgpack.decode(msgspec.msgpack.encode(log.snapshot), type=Snapshot), [])
+    assert (log.get_record(7), log.get_record(1 << 35).time_s) == (record, 6.0)
 
 
 def test_history_covers_a_day_and_is_bounded() -> None:
@@ -187,14 +218,14 @@ def test_history_covers_a_day_and_is_bounded() -> None:
 
 def test_log_and_backup_of_another_version_are_refused_and_do_not_count_as_damaged(tmp_path: Path) -> None:
     write_example_log(tmp_path)
-    document = encode_with_checksum({"format_version": 2, "unknown_field": 1})
+    document = encode_with_checksum({"format_version": 3, "unknown_field": 1})
     with closing(sqlite3.connect(tmp_path / DATABASE_FILE)) as connection, connection:
         connection.execute("UPDATE header SET content = ?", (document,))
         connection.execute("ALTER TABLE entries RENAME COLUMN payload TO content")
-    with pytest.raises(InputError, match="format version 2; this release reads version 1"):
+    with pytest.raises(InputError, match="format version 3; this release reads version 2"):
         load_state(tmp_path)
     (tmp_path / "backup").write_bytes(document)
-    with pytest.raises(InputError, match="format version 2; this release reads version 1"):
+    with pytest.raises(InputError, match="format version 3; this release reads version 2"):
         read_backup(tmp_path / "backup")
 
 

@@ -76,6 +76,9 @@ async def test_cluster_continues_from_its_epoch_logs_and_from_its_backup(expecte
             await wait_until(lambda: has_publisher(deployment), 60)
             async with deployment.watch_without_gaps("far-1", "news"):
                 assert not list((tmp_path / "data").rglob("*.damaged"))
+            # A viewer may resume after any sequence number that the release has used.
+            status = await deployment.fetch_document("origin", "/v1/status")
+            assert status["publishers"]["news"]["last_sequence"] > (expected["backup"]["epoch"] + 100) << 32
 
     async def has_publisher(deployment: Deployment) -> bool:
         return (await deployment.fetch_document("origin", "/v1/status"))["publishers"].get("news", {}).get("is_active")

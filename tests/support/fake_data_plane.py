@@ -8,6 +8,7 @@ from dataclasses import dataclass
 
 from relaytree.model.control_messages import Confirmation
 from relaytree.model.node_plan import Directory, NodePlan, NodeUpdate, encode_directory
+from relaytree.model.origin_assignment import EPOCH_SHIFT
 from relaytree.model.rate_requests import Purpose
 from relaytree.model.records import KEYFRAME_FLAG
 from relaytree.model.refusal import Refusal
@@ -25,7 +26,7 @@ from relaytree.runtime.http import HttpServer
 from relaytree.runtime.https_certificate import ServerCertificate
 
 CHANNEL = Channel("channel-1", origin=0, bitrate_kbps=4000, fps=30, keyframe_interval_s=2, keyframe_ratio=8)
-FIRST_SEQUENCE = 5 << 32
+FIRST_SEQUENCE = 5 << EPOCH_SHIFT
 TOKEN_ROLES = {
     hash_token("admin-token"): "admin",
     hash_token("publish-token"): "publish",

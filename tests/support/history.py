@@ -165,7 +165,7 @@ class History:
 
     def watch(self, edge, start_time_s, after_sequence=None, is_retry=False):
         frames = [
-            ReceivedFrame((1 << 32) + number, number, number, number % FRAMES_PER_KEYFRAME == 0, time_s + DELAY_S)
+            ReceivedFrame((1 << 26) + number, number, number, number % FRAMES_PER_KEYFRAME == 0, time_s + DELAY_S)
             for number, time_s in enumerate(self.send_times_s)
             if start_time_s <= time_s < DURATION_S - DELAY_S
         ]

@@ -12,11 +12,13 @@ from typing import Annotated, NamedTuple
 
 import msgspec
 
-# An origin's sequence numbers start at epoch << 32 and have 64 bits.
-EPOCH_LIMIT = 1 << 32
+from relaytree.model.origin_assignment import EPOCH_SHIFT
+
+EPOCH_LIMIT = 1 << (63 - EPOCH_SHIFT)  # Nodes store `epoch << EPOCH_SHIFT` as a signed 64-bit integer.
 Epoch = Annotated[int, msgspec.Meta(ge=0, lt=EPOCH_LIMIT)]
 EpochHash = Annotated[str, msgspec.Meta(pattern=r"^[0-9a-f]{32}\Z")]
-HISTORY_ROW = struct.Struct("<Id16s")  # epoch, time_s, hash
+HISTORY_ROW = struct.Struct("<Qd16s")  # epoch, time_s, hash
+_VERSION_1_HISTORY_ROW = struct.Struct("<Id16s")
 # A history row is deleted only when it is beyond both limits, so that a step of the wall clock cannot erase them all.
 HISTORY_RETENTION_S = 25 * 3600
 MIN_HISTORY_ROW_COUNT = 100_000
@@ -43,6 +45,13 @@ class Snapshot(msgspec.Struct, frozen=True, array_like=True):
     last: EpochRecord
     data: bytes
     history: bytes  # HISTORY_ROW rows in ascending order, up to `last`.
+    history_row_size: int = _VERSION_1_HISTORY_ROW.size  # Files of format version 1 omit it.
+
+    def __post_init__(self) -> None:
+        if self.history_row_size != HISTORY_ROW.size:
+            rows = _VERSION_1_HISTORY_ROW.iter_unpack(self.history)
+            msgspec.structs.force_setattr(self, "history", b"".join(HISTORY_ROW.pack(*row) for row in rows))
+            msgspec.structs.force_setattr(self, "history_row_size", HISTORY_ROW.size)
 
 
 def create_initial_snapshot(cluster_id: str) -> Snapshot:
@@ -50,7 +59,8 @@ def create_initial_snapshot(cluster_id: str) -> Snapshot:
 
 
 def compute_epoch_hash(previous_hash: str, epoch: int, time_s: float, payload: bytes) -> str:
-    digest = hashlib.sha256(previous_hash.encode() + struct.pack("<Id", epoch, time_s))
+    # Stored hashes of 32-bit epochs stay valid.
+    digest = hashlib.sha256(previous_hash.encode() + struct.pack("<Id" if epoch < 1 << 32 else "<Qd", epoch, time_s))
     digest.update(payload)
     return digest.hexdigest()[:32]
 
@@ -124,7 +134,9 @@ class Log:
             HISTORY_ROW.pack(entry.epoch, entry.time_s, bytes.fromhex(entry.epoch_hash))
             for entry in self.entries[:entry_count]
         )
-        self.snapshot = Snapshot(last, data, self.snapshot.history[first_row * HISTORY_ROW.size :] + new_rows)
+        self.snapshot = Snapshot(
+            last, data, self.snapshot.history[first_row * HISTORY_ROW.size :] + new_rows, HISTORY_ROW.size
+        )
         del self.entries[:entry_count]
 
     def _count_entries_until(self, epoch: int) -> int:

@@ -23,6 +23,7 @@ from collections.abc import Callable, Collection
 
 from relaytree.consensus import election
 from relaytree.consensus.election import Preparing, Probing
+from relaytree.consensus.epoch_skips import compute_skip_epoch
 from relaytree.consensus.leader import Leader
 from relaytree.consensus.log import Entry, Log, is_hash_chain_valid
 from relaytree.consensus.protocol import (
@@ -74,6 +75,7 @@ class Replica:
         generator: random.Random,
         get_unix_time_s: Callable[[], float],
         now_s: float,
+        creation_time_s: float | None = 0.0,
     ) -> None:
         self.index, self.replica_count, self.state = index, replica_count, state
         self.incarnation = generator.getrandbits(63)
@@ -91,6 +93,7 @@ class Replica:
         # Changes whenever a proposal may have been discarded. A leader's re-election does not change it.
         self.resignation_count = 0
         self._is_first_start, self._generator, self._get_unix_time_s = is_first_start, generator, get_unix_time_s
+        self._creation_time_s = creation_time_s  # Of the cluster.
         self._peers = [peer for peer in range(replica_count) if peer != index]
         self._incarnations = {index: self.incarnation}
         self._election: Probing | Preparing | None = None
@@ -363,8 +366,7 @@ class Replica:
         may_have_lost = election.may_have_lost_epochs(votes, self.replica_count, self._is_first_start)
         if witnessed_epoch > log.last.epoch or may_have_lost or self._is_skip_required:
             time_s, self._is_skip_required = self._get_unix_time_s(), False
-            is_majority_replaced = election.has_replaced_majority(votes, self.replica_count)
-            epoch = election.compute_skip_epoch(log, witnessed_epoch, time_s, is_majority_replaced)
+            epoch = compute_skip_epoch(log.last, witnessed_epoch, time_s, self._creation_time_s)
             skip_entries.append(log.create_entry(epoch, time_s, b""))
             self.resignation_count += 1
         start_epoch = skip_entries[0].epoch if skip_entries else log.last.epoch

@@ -93,7 +93,7 @@ class ReplicaService:
     ) -> None:
         config = load_config(options.config_directory)
         self._names = [planner.name for planner in config.planners]
-        self._index = self._names.index(options.name)
+        self._index, self._creation_time_s = self._names.index(options.name), config.creation_time_s
         self._is_first_start, self._application, self._event_log = is_first_start, application, event_log
         self._data_directory, self._storage = data_directory, Storage(data_directory, config.cluster_id)
         self._storage_thread = ThreadPoolExecutor(1, "epoch-log-storage")
@@ -337,7 +337,14 @@ class ReplicaService:
                 if self._last_entry_time_s is None:
                     self._last_entry_time_s = load_arrival_time_s(self._data_directory, self._last_hash)
                 self._replica = Replica(
-                    self._index, len(self._names), state, self._is_first_start, generator, time.time, time.monotonic()
+                    self._index,
+                    len(self._names),
+                    state,
+                    self._is_first_start,
+                    generator,
+                    time.time,
+                    time.monotonic(),
+                    self._creation_time_s,
                 )
                 self._is_first_start = False
                 self._witnesses.add_epoch(self._witness_file.epoch, self._witness_file.epoch_hash)

@@ -30,7 +30,7 @@ from relaytree.runtime.private_files import create_private_directory, sync_direc
 DATABASE_FILE = "epoch-log.sqlite"
 COMMIT_COUNT_FILE = DATABASE_FILE + "-commits"
 DAMAGED_SUFFIX = ".damaged"
-FORMAT_VERSION = 1  # Of the file and of a backup, with the payloads in them.
+FORMAT_VERSION = 2  # Of the file and of a backup, with the payloads in them.
 CHECKSUM_SIZE_BYTES = hashlib.sha256().digest_size
 COMMIT_COUNT_FORMAT = struct.Struct("<QQ")  # The count twice; the lower one is valid if the other is damaged.
 WRITE_VERSION_OFFSET, MAX_WRITE_VERSION = 18, 2  # In the header of an SQLite file.

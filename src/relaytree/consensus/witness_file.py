@@ -9,7 +9,7 @@ import structlog
 from relaytree.runtime.private_files import sync_directory
 
 WITNESS_FILE = "highest-epoch.json"
-# Writes are this far apart, unless the file would lag by more epochs. `compute_skip_epoch` allows for a lag below 100.
+# Writes are this far apart, unless the file would lag by more epochs. `compute_skip_epoch` allows for twice that lag.
 WITNESS_INTERVAL_S, MAX_WITNESS_LAG = 1.0, 25
 _RECORD_SIZE_BYTES = 128  # Constant and within one sector, so that an overwrite is atomic.
 

@@ -1,11 +1,11 @@
 """Compares the epochs that processes outside the log hold with the log, to find those that it has lost."""
 
-from relaytree.consensus.election import USABLE_EPOCH_LIMIT
+from relaytree.consensus.log import EPOCH_LIMIT
 from relaytree.consensus.replica import Replica
 from relaytree.model.lost_epochs import EpochLoss
 
 # A false claim must leave numbers for the cluster's remaining life.
-MAX_WITNESSED_EPOCH = USABLE_EPOCH_LIMIT * 7 // 8
+MAX_WITNESSED_EPOCH = EPOCH_LIMIT * 7 // 8
 
 
 class Witnesses:

@@ -13,9 +13,9 @@ class _VersionedDocument(msgspec.Struct):
 
 
 def check_format_version(
-    path: Path, content: bytes | memoryview, decode: Callable[..., _VersionedDocument], expected_version: int
+    path: Path, content: bytes | memoryview, decode: Callable[..., _VersionedDocument], latest_version: int
 ) -> None:
     """`decode` is the function of `msgspec.json` or `msgspec.msgpack`."""
     version = decode(content, type=_VersionedDocument).format_version
-    if version != expected_version:
-        raise InputError(f"{path} has format version {version}; this release reads version {expected_version}")
+    if not 1 <= version <= latest_version:
+        raise InputError(f"{path} has format version {version}; this release reads version {latest_version}")

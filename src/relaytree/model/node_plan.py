@@ -49,7 +49,7 @@ class Link(NamedTuple):
 
 
 class OriginStart(msgspec.Struct, frozen=True, array_like=True):
-    """The process with this `incarnation` numbers its frames from `epoch << 32`."""
+    """The process with this `incarnation` numbers its frames from `epoch << EPOCH_SHIFT`."""
 
     incarnation: int
     epoch: int

@@ -1,8 +1,8 @@
 """Which origin numbers a channel's frames. The planner decides, and a saved epoch fences the previous origin.
 
-An origin's counters stay below `(adopted epoch + 1) << 32`, and it stops when it adopts an assignment that names
-another node. So the watermarks of the new origin, from `OriginAssignment.epoch << 32`, exceed every earlier one.
-See journal/origin-failover.md, and journal/origin-switchover.md for planned changes.
+An origin's counters stay below `(adopted epoch + 1) << EPOCH_SHIFT`, and it stops when it adopts an assignment that
+names another node. So the watermarks of the new origin, from `OriginAssignment.epoch << EPOCH_SHIFT`, exceed every
+earlier one. See journal/origin-failover.md, and journal/origin-switchover.md for planned changes.
 """
 
 from collections.abc import Callable
@@ -14,7 +14,7 @@ from msgspec.structs import replace
 
 from relaytree.model.topology import Channel
 
-EPOCH_SHIFT = 32
+EPOCH_SHIFT = 26  # It leaves 37 bits for epochs, which last 43 years; see consensus.epoch_skips.
 
 
 class Switchover(msgspec.Struct, frozen=True, gc=False, array_like=True):
@@ -47,7 +47,7 @@ class OriginAssignment(msgspec.Struct, frozen=True, gc=False, array_like=True):
 
     @property
     def is_failover(self) -> bool:
-        """Whether the frames are known to start at `epoch << 32`."""
+        """Whether the frames are known to start at `epoch << EPOCH_SHIFT`."""
         return not self.last_sequence and self.switchover is None and self.resumed_epoch is None
 
 

@@ -63,6 +63,7 @@ class ClusterConfig(msgspec.Struct, frozen=True):
     http_tls: bool = False
     format_version: int = FORMAT_VERSION
     credentials: tuple[Credential, ...] = ()  # As of the latest `token rotate`, in case that its epoch gets lost.
+    creation_time_s: float | None = None  # The Unix time of `init`, which version 0.1.0 did not record.
 
 
 class ProcessConfig(msgspec.Struct, frozen=True):

@@ -4,6 +4,7 @@ import collections
 import datetime
 import ipaddress
 import secrets
+import time
 from collections.abc import Collection, Mapping, Sequence
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
@@ -59,7 +60,15 @@ def create_cluster_directory(
         raise InputError(f"name {duplicate_names[0]!r} is used twice; planners, frontends and nodes need unique names")
     tokens = Tokens(*(generate_token() for _ in range(3)))
     token_roles = _hash_tokens(tokens)
-    cluster = ClusterConfig(secrets.token_hex(16), list(planners), list(frontends), token_roles, data_tls, http_tls)
+    cluster = ClusterConfig(
+        secrets.token_hex(16),
+        list(planners),
+        list(frontends),
+        token_roles,
+        data_tls,
+        http_tls,
+        creation_time_s=time.time(),
+    )
     authority = _create_authority(_create_name(f"relaytree cluster {cluster.cluster_id}"), generate_key())
     topology = config.assign_node_addresses(topology)
     write_private_file(directory / config.CA_KEY_FILE, encode_key(authority.key))

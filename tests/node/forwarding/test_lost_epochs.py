@@ -5,7 +5,7 @@ from functools import partial
 import pytest
 from msgspec.structs import replace
 
-from relaytree.model.origin_assignment import OriginAssignment
+from relaytree.model.origin_assignment import EPOCH_SHIFT, OriginAssignment
 from tests.node.forwarding.test_origin_changes import EDGES, ORIGINS, TwoOriginOverlay
 from tests.support.forwarding.overlay import DEFAULT_CHANNEL, Overlay, create_directory, draw_tree
 
@@ -76,7 +76,7 @@ def test_edge_with_a_lost_epoch_gets_no_frame_of_the_channel_that_reuses_an_inde
     assert all((sink.next_sequence or 0) <= last_sport_sequence + 1 and sink.refusal for sink in sport_sinks)
     news_sink = overlay.add_viewer(late_edge, 1)
     overlay.network.run_for(2)
-    assert news_sink.frame_count and news_sink.next_sequence >> 32 == overlay.epoch
+    assert news_sink.frame_count and news_sink.next_sequence >> EPOCH_SHIFT == overlay.epoch
 
 
 @pytest.mark.parametrize("is_origin_paused", [False, True])

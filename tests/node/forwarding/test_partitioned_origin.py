@@ -3,7 +3,7 @@
 import pytest
 
 from relaytree.model.node_plan import NO_NODE
-from relaytree.model.origin_assignment import OriginAssignment
+from relaytree.model.origin_assignment import EPOCH_SHIFT, OriginAssignment
 from relaytree.node.ingest.mpegts import NULL_PACKET
 from tests.node.forwarding.test_origin_changes import LIMIT_KBPS
 from tests.node.forwarding.test_switchovers import BACKUP, MAIN, SwitchoverOverlay
@@ -50,7 +50,7 @@ def test_edges_that_did_not_notice_their_partition_continue_with_live_frames(dur
 
 def test_edges_that_only_skip_the_epoch_of_a_failover_get_its_first_frame():
     sinks, _ = run_missed_failover(0.2, has_leader=True)
-    assert all((sink.gaps[0].last_sequence + 1) % 2**32 == 0 for sink in sinks)
+    assert all((sink.gaps[0].last_sequence + 1) % 2**EPOCH_SHIFT == 0 for sink in sinks)
 
 
 @pytest.mark.xfail(reason="B1", strict=True)
@@ -66,7 +66,7 @@ def run_missed_transport_stream_failover(monkeypatch, frames_per_keyframe, durat
             channel = process.core.state.get_or_create_channel(0)
             if not channel.has_publisher:
                 process.core.set_publisher_state(0, True)
-            is_keyframe = (channel.buffer.last_sequence + 1) % 2**32 % frames_per_keyframe == 0
+            is_keyframe = (channel.buffer.last_sequence + 1) % 2**EPOCH_SHIFT % frames_per_keyframe == 0
             sequence = process.core.publish_frame(0, payload, is_keyframe, int(process.get_wall_time_s() * 1e6))
             overlay.published[0][sequence] = overlay.network.now_s, payload
 
@@ -77,7 +77,7 @@ def run_missed_transport_stream_failover(monkeypatch, frames_per_keyframe, durat
 def test_transport_stream_continues_at_the_latest_keyframe_after_a_missed_failover(monkeypatch):
     transport_stream_sinks = run_missed_transport_stream_failover(monkeypatch, 40, 5)
     assert all(sink.late_records[0][1].is_late for sink in transport_stream_sinks)
-    assert [(sink.gaps[0].last_sequence + 1) % 2**32 for sink in transport_stream_sinks] == [40] * 3
+    assert [(sink.gaps[0].last_sequence + 1) % 2**EPOCH_SHIFT for sink in transport_stream_sinks] == [40] * 3
 
 
 @pytest.mark.parametrize("duration_s", [4.3, 4.6, 4.9])

@@ -6,6 +6,7 @@ import msgspec
 import pytest
 
 from relaytree.model.node_plan import NO_NODE
+from relaytree.model.origin_assignment import EPOCH_SHIFT
 from relaytree.model.topology import Channel
 from relaytree.node.forwarding import origin
 from relaytree.node.forwarding.state import NodeState
@@ -703,7 +704,7 @@ def test_origin_restart_is_one_gap():
     (sink,) = add_viewers(overlay, [(5, 0)])
     overlay.restart_node(0)
     overlay.network.run_for(2.0)
-    assert [(gap.first_sequence >> 32, gap.last_sequence + 1) for gap in sink.gaps] == [(1, 2 << 32)]
+    assert [(gap.first_sequence >> EPOCH_SHIFT, gap.last_sequence + 1) for gap in sink.gaps] == [(1, 2 << EPOCH_SHIFT)]
     assert sink.refusal is None
 
 
@@ -745,14 +746,14 @@ def test_counter_passes_32_bits_only_below_the_numbers_of_a_restart(has_later_ep
     if has_later_epoch:
         overlay.save_epoch()
     channel = overlay.get_process(0).core.state.channels[0]
-    channel.watermark = (2 << 32) - 10
+    channel.watermark = (2 << EPOCH_SHIFT) - 10
     channel.buffer.abandon_frames_before(channel.watermark + 1)
     (sink,) = add_viewers(overlay, [(5, 0)])
-    assert (max(overlay.published[0]) > 2 << 32) == has_later_epoch
+    assert (max(overlay.published[0]) > 2 << EPOCH_SHIFT) == has_later_epoch
     assert sink.gaps == []
     overlay.restart_node(0)  # The overlay checks that its sequence numbers are higher.
     overlay.network.run_for(0.5)
-    assert max(overlay.published[0]) >> 32 == overlay.epoch
+    assert max(overlay.published[0]) >> EPOCH_SHIFT == overlay.epoch
 
 
 def test_idle_channel_is_repaired_and_is_not_suspected():

@@ -9,6 +9,7 @@ from hypothesis import example, given
 from hypothesis import strategies as st
 
 from relaytree.model.node_plan import Directory
+from relaytree.model.origin_assignment import EPOCH_SHIFT
 from relaytree.model.records import RECORD_HEADER, LatePayload
 from relaytree.model.refusal import Refusal
 from relaytree.node.interface import RECORD_OFFSET
@@ -20,7 +21,7 @@ from tests.support.fake_data_plane import FakeDataPlane, create_frame
 
 FRAME_INTERVAL_S = 0.04
 KEYFRAME_PERIOD = 50
-BASE = 5 << 32
+BASE = 5 << EPOCH_SHIFT
 
 
 class VirtualClock:
@@ -110,7 +111,7 @@ class Edge:
             else:
                 self.clock.advance(FRAME_INTERVAL_S)
             origin_time_us = round(self.clock.get_wall_time_s() * 1e6)
-            flags = (sequence & 0xFFFFFFFF) % KEYFRAME_PERIOD == 0
+            flags = (sequence % 2**EPOCH_SHIFT) % KEYFRAME_PERIOD == 0
             self.origin_frames[sequence] = create_frame(
                 sequence, origin_time_us, b"", flags, self.clock.now_s - self.path_delay_s
             )
@@ -576,7 +577,7 @@ def test_origin_restart_is_one_gap(idle_duration_s: float) -> None:
     sink = edge.add_viewer()
     before = edge.create_frames(5)
     edge.clock.advance(1)
-    edge.next_sequence = 9 << 32
+    edge.next_sequence = 9 << EPOCH_SHIFT
     edge.send_keepalives(idle_duration_s, has_publisher=False)
     after = edge.create_frames(20)
     assert sink.items == [*before, Gap(before[-1] + 1, after[0] - 1), *after]
@@ -585,7 +586,7 @@ def test_origin_restart_is_one_gap(idle_duration_s: float) -> None:
 
 @pytest.mark.parametrize("step_s", [-3600, -1, -0.03, 1, 3600])
 def test_wall_clock_step_and_counter_past_32_bits_are_harmless(step_s: float) -> None:
-    edge = Edge(first_sequence=(6 << 32) - 30)
+    edge = Edge(first_sequence=(6 << EPOCH_SHIFT) - 30)
     sink = edge.add_viewer()
     expected = edge.create_frames(10)
     edge.clock.wall_offset_s += step_s
@@ -626,7 +627,7 @@ def test_every_schedule_gives_each_sequence_number_once_and_a_timely_answer(acti
         elif action == "limit" and edge.data_plane.listener is not None:
             edge.raise_replay_limit(edge.next_sequence - value)
         elif action == "restart":
-            edge.next_sequence = ((edge.next_sequence >> 32) + value) << 32
+            edge.next_sequence = ((edge.next_sequence >> EPOCH_SHIFT) + value) << EPOCH_SHIFT
         elif action != "limit":
             after = edge.next_sequence + 10 - 2 * value
             sink = edge.add_viewer(after if action == "after" else None, start_at_keyframe=action == "key")
@@ -640,7 +641,7 @@ def test_every_schedule_gives_each_sequence_number_once_and_a_timely_answer(acti
         if ranges and action == "after":
             assert ranges[0][0] == after + 1
         if ranges and action == "key":
-            assert (sink.items[0] & 0xFFFFFFFF) % KEYFRAME_PERIOD == 0
+            assert (sink.items[0] % 2**EPOCH_SHIFT) % KEYFRAME_PERIOD == 0
         assert sink.refusal is not None
         if not sink.keepalive_count:
             assert [*sink.times_s, sink.close_time_s][0] - request_time_s < 1.7 + pause_duration_s

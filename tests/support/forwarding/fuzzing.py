@@ -5,6 +5,7 @@ import sys
 
 import msgspec
 
+from relaytree.model.origin_assignment import EPOCH_SHIFT
 from relaytree.model.rate_requests import Purpose
 from relaytree.model.refusal import Refusal
 from relaytree.node.links import wire
@@ -22,7 +23,7 @@ def draw_message(generator: random.Random, is_from_parent: bool, identifier: int
     """Return a well-formed message with extreme or plausible values."""
 
     def draw_counter() -> int:
-        return generator.choice((0, 1, identifier, (1 << 32) + generator.randrange(20), 2**63 - 1))
+        return generator.choice((0, 1, identifier, (1 << EPOCH_SHIFT) + generator.randrange(20), 2**63 - 1))
 
     channel, is_set = generator.choice((0, 0, 0, 2, 0xFFFF)), generator.random() < 0.5
     state = wire.Keepalive(channel, draw_counter(), draw_counter(), draw_counter(), is_set, draw_counter())

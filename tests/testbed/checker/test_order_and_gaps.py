@@ -305,13 +305,13 @@ def restart_origin(history, first_sequence):
 
 
 def test_origin_restart_is_one_exempt_marker(history):
-    restart_origin(history, 2 << 32)
+    restart_origin(history, 2 << 26)
     assert history.check() == set()
 
 
 def test_origin_restart_in_two_markers_is_rejected(history):
-    gaps = restart_origin(history, 2 << 32)[0].request.gaps
-    split_sequence = 3 << 31
+    gaps = restart_origin(history, 2 << 26)[0].request.gaps
+    split_sequence = 3 << 25
     gaps[:] = (
         replace(gaps[0], last_sequence=split_sequence),
         GapRecord(gaps[0].time_s, 0, split_sequence + 1, gaps[0].last_sequence, "origin_restart"),
@@ -320,7 +320,7 @@ def test_origin_restart_in_two_markers_is_rejected(history):
 
 
 def test_sequence_numbers_that_repeat_after_origin_restart_are_rejected(history):
-    for viewing in restart_origin(history, 1 << 32):
+    for viewing in restart_origin(history, 1 << 26):
         viewing.request.after_sequence, viewing.request.gaps = None, []
     assert history.check() == {"numbering"}
 
@@ -473,8 +473,8 @@ def test_short_pause_has_half_a_second_unless_another_fault_withholds_frames(his
 
 
 def test_origin_restart_exempts_no_later_marker(history):
-    for viewing in restart_origin(history, 2 << 32):
-        viewing.skip_to_sequence(15, 15.5, 3 << 32)
+    for viewing in restart_origin(history, 2 << 26):
+        viewing.skip_to_sequence(15, 15.5, 3 << 26)
     assert "gap" in history.check()
 
 

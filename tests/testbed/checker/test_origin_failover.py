@@ -24,7 +24,7 @@ def history(history):
     return history
 
 
-def switch_to_backup(viewing, first_sequence=2 << 32):
+def switch_to_backup(viewing, first_sequence=2 << 26):
     viewing.skip_to_sequence(5, 6, first_sequence)
 
 
@@ -47,7 +47,7 @@ def test_cuts_excuse_a_failover_only_where_the_origin_has_no_path(history, sites
 
 def test_edges_that_number_the_backups_frames_differently_are_rejected(history):
     switch_to_backup(history.east)
-    switch_to_backup(history.west, (2 << 32) + 1)
+    switch_to_backup(history.west, (2 << 26) + 1)
     assert history.check() == {"numbering"}
 
 

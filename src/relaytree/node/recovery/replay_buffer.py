@@ -35,7 +35,7 @@ class ReplayBuffer(Mapping[int, Buffer]):
 
     @property
     def last_sequence(self) -> int:
-        """The highest that is known to exist. Sequence numbers start at 1 << 32."""
+        """The highest that is known to exist. Sequence numbers start at 1 << EPOCH_SHIFT."""
         return self.table.last_sequences[self.slot]
 
     @property

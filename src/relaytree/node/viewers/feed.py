@@ -448,6 +448,9 @@ class ChannelFeed:
 
 
 def _get_gap_reason(gap: Gap, default_reason: str) -> str:
-    if gap.first_sequence >> 32 != (gap.last_sequence + 1) >> 32 and gap.first_sequence >> 32:
+    if (
+        gap.first_sequence >> EPOCH_SHIFT != (gap.last_sequence + 1) >> EPOCH_SHIFT
+        and gap.first_sequence >> EPOCH_SHIFT
+    ):
         return "origin_restart"
     return default_reason

@@ -7,7 +7,7 @@ from relaytree.testbed.checker.timelines.faults import RECOVERY_LIMIT_S
 from relaytree.testbed.checker.violations import Kind, Violation
 from relaytree.testbed.history.clients import GapRecord
 
-INCARNATION_SHIFT = 32  # Each start of an origin continues at a new multiple of 2 ** 32.
+INCARNATION_SHIFT = 26  # Each start of an origin continues at a new multiple of 2 ** 26.
 
 
 def check_gaps(stream: Stream) -> Iterator[Violation]:
