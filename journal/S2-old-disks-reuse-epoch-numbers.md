@@ -27,11 +27,21 @@ A restart's skip also used up the clock margin of a following restore, which the
 A restore, a majority of empty disks and a later witness now always get the whole margin. The cap is half of the numbers below 2^31, which for
 a young log is 679ea37's quarter of those below 2^32.
 
-**No fix exists** if every file and process is lost. The second recovery then knows only its log and the clock, and must exceed a recovery from
-the cluster's first backup: 100 numbers for each second of the cluster's age, or all of them after 248 days. A lower slope would have to limit the
-rate of epochs during repairs.
+**Third fix.** The claim that no fix exists assumed 31 bits, which was only a format. A skip now goes to 100 times the cluster's age, and the rules
+for sharing the margin are deleted. Sequence numbers keep their 63 bits:
 
-**Cost.** Each restart of a majority uses about 6,000 numbers plus 100 a second of outage, and sends every node a snapshot.
+| shift | epochs last | frames at 60 a second without any new epoch |
+| --- | --- | --- |
+| 32 (before) | 248 days | 828 days |
+| 26 (chosen) | 43 years | 13 days, and that again for each epoch since the origin's start |
+| 24 | 174 years | 3 days, likewise |
+
+The first skip of an upgraded cluster is at least 64 times its last epoch, so sequence numbers still rise.
+
+**Remainder.** `--first-start` begins at epoch 1. A skip there was not tried, because it changes how every new cluster starts.
+
+**Cost.** Each restart of a majority sends every node a snapshot. A restore no longer adds 6,000 to the log's number unless the clock is behind that
+number. Without a witness, a clock that is slow by almost exactly the time since the previous skip can therefore reuse numbers.
 
 **Tests.** tests/consensus/test_old_disks.py, tests/controller/test_lost_history.py, `test_second_recovery_*` in tests/consensus/test_service.py,
 `test_recoveries_without_a_running_frontend_*` in tests/end_to_end/test_restores.py.
