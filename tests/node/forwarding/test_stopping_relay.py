@@ -2,8 +2,10 @@
 
 import math
 
+import pytest
 from msgspec.structs import replace
 
+from benchmarks.stopping_relays import stop_relay
 from relaytree.model.directives import Directives
 from relaytree.planning.engine import PlanningEngine
 from tests.support.forwarding.cluster import SimulatedCluster
@@ -71,6 +73,12 @@ def test_new_leader_completes_the_transfer_of_a_large_channel() -> None:
     cluster.is_planner_running, cluster._planning_time_s = True, math.inf
     cluster.replace_leader()
     check_lossless_stop(cluster, relay)
+
+
+@pytest.mark.xfail(reason="J4", strict=True, raises=AssertionError)
+def test_transfer_of_large_keyframes_with_little_spare_makes_no_frame_late() -> None:
+    for _, _, max_delay_s in filter(None, map(stop_relay, (5032, 5020, 5006))):
+        assert max_delay_s < 0.4
 
 
 def test_loss_of_the_leader_during_a_transfer_ends_no_stream() -> None:

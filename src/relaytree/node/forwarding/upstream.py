@@ -676,7 +676,7 @@ class UpstreamManager:
 
     def _is_candidate_obsolete(self, candidate: Upstream, demand: Demand) -> bool:
         if candidate.kind is RequestKind.MOVE and demand.kind is not RequestKind.MOVE:
-            return True
+            return not _is_repaired_above(candidate.channel, demand)  # Then no repair would take its place.
         source, channel = candidate.link.source, candidate.channel
         if source in channel.parents or (candidate.is_repair and is_epoch_overdue(self._node, channel)):
             return False
