@@ -165,7 +165,7 @@ class DownstreamManager:
                 if channel.candidate is None and not self._is_ancestor_repairing(downstream):
                     refusal = channel.overload or channel.refusal or self._describe_loss()
                     self.refuse_downstream(downstream, refusal, is_overload=channel.overload is not None)
-            elif downstream.kind is RequestKind.MOVE and _is_position_unavailable(downstream):
+            elif downstream.kind is RequestKind.MOVE and _is_position_unavailable(self._node, downstream):
                 self._defer_move(downstream)
             elif self._is_awaiting_catch_up(downstream):
                 self._node.channel_deadlines_s[channel] = self._node.clock()
@@ -464,12 +464,15 @@ def _can_continue(downstream: Downstream) -> bool:
     return (downstream.next_sequence or 0) in sequences
 
 
-def _is_position_unavailable(downstream: Downstream) -> bool:
+def _is_position_unavailable(node: NodeState, downstream: Downstream) -> bool:
     """Return whether `Subscribe` names a position in a catch-up that the node has not reached or no longer has."""
     if downstream.phase is not Phase.PENDING or not downstream.next_sequence:
         return False
     own_position = downstream.channel.buffer.last_sequence + 1, frames.get_forwarded_size(downstream.channel)
-    return own_position < (downstream.next_sequence, downstream.next_offset) or not _can_continue(downstream)
+    if own_position < (downstream.next_sequence, downstream.next_offset):
+        # In a transfer, the node gets the rate to reach that position only after the child has left its old parent.
+        return downstream.channel.index not in node.plan.transferred_channels
+    return not _can_continue(downstream)
 
 
 def _set_viewer_count(downstream: Downstream, viewer_count: int) -> None:
