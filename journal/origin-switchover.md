@@ -78,6 +78,17 @@ for its children before it leaves. The new subscription is a repair from *F* + 1
 | the origins cannot connect | 0.15 s | 0.88 s |
 | both origins behind one trunk that cannot hold both trees | 0.82 s | 0.03 s |
 
+With trunks of 90 ms the pause is 1.14 s, because it covers the round trip between the origins and both paths.
+
+`relaytree search` with drains, SIGTERM, swaps of origins, pauses, kills and cuts, on the seeds 50001 to 50030, which were not used in development:
+
+| | failed seeds | first violations |
+| --- | ---: | --- |
+| the commit before the switchover | 12 | 6 gaps, 4 numbering, 1 delay, 1 interruption |
+| with it | 5 | 2 refused resumes, 2 delays (SW1 and SW2), the same interruption, which involves no change of origin |
+
+All five failed before too.
+
 ## Changes of origin after a fault elsewhere
 
 Seeds 205 and 216 of the simulation's prototype gave every viewer a failover's gap marker because an edge had failed. While the active origin answers pings, such a change is now
@@ -85,7 +96,7 @@ an *urgent* switchover: the predecessor stops when it adopts the epoch. Without 
 which left seed 216's marker.
 
 The interrupted viewers cannot wait for a keyframe, and the others get no marker that would tell their decoders to skip to one. So the successor starts with its retained GOP,
-as a backup encoder does. That GOP is late, by 1.5 s in one seed. A resume from before the change gets 503 for up to 3 s, where the failover gave it the marker.
+as a backup encoder does. That GOP is late, by 1.5 s in one seed (SW2). A resume from before the change gets 503 for up to 3 s, where the failover gave it the marker.
 
 In seed 208, an origin's crash ended a stream. Its repair passed a relay that had stalled a second earlier, and the edge blamed the failover's skipped numbers on that slow path.
 A hole that spans a change of the numbering epoch now always gives the marker. [DM3](DM3-failover-to-a-recently-paused-origin.md) had the same cause.
@@ -100,6 +111,7 @@ answers, until `undrain`. The cost: the channel has no backup meanwhile, even if
 - Both trees are billed until the next full plan after the switchover, for up to 30 s. No lease is renewed while one runs.
 - Channels move in batches whose two trees fit. If not even one fits, promise 4 puts the release of a reservation, and so an epoch, inside the pause. The lead is then 0.4 s longer.
 - The planner does not route on the former tree. For up to a GOP, a join there has only the leased headroom, or a node of the new routes that already has the channel.
+- The new tree's connections carry nothing before the first keyframe, so slow start can make it late on long links, as it did before (SW1).
 - Origins that cannot connect pass *F* through an epoch, and the successor starts with its retained GOP.
 
 ## Wrong guesses

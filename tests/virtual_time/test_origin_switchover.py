@@ -161,11 +161,13 @@ async def record_broadcast(change, keyframe_indexes, edges, run):
     return broadcast.streams
 
 
-def simulate_change(directory, change, topology=None, keyframe_indexes=REGULAR_KEYFRAMES, edges=EDGES):
+def simulate_change(directory, change, topology=None, keyframe_indexes=REGULAR_KEYFRAMES, edges=EDGES, **conditions):
     """Return the streams of a run in which `change(broadcast)` happens. They are live at its end."""
     scenario = Scenario(topology or create_topology(), np.array([(0, 0, len(ORIGINS), 1)], DEMAND_DTYPE))
     script = partial(record_broadcast, change, keyframe_indexes, edges)
-    report, streams = simulate_scenario(scenario, directory, 15, script, LoadSettings(channel_share=0.01, warm_up_s=0))
+    report, streams = simulate_scenario(
+        scenario, directory, 15, script, LoadSettings(channel_share=0.01, warm_up_s=0), **conditions
+    )
     assert not report.violations
     return streams
 
@@ -353,14 +355,22 @@ def test_origin_that_is_safe_to_stop_takes_over_only_after_undrain(tmp_path, act
 
 
 async def cut_trunk_between_the_metros(broadcast):
+    await asyncio.sleep(0.5)  # The verdict then falls into the middle of the successor's GOP.
     await broadcast.run.injector.apply_fault("cut", "trunk:west/east")
 
 
-def test_fault_that_requires_the_other_origin_gives_no_gap_upstream_of_it(tmp_path):
+@pytest.mark.parametrize(
+    "max_delay_s",
+    [
+        RECOVERY_BOUND_S,
+        pytest.param(DELAY_BOUND_S, marks=pytest.mark.xfail(reason="SW2", strict=True, raises=AssertionError)),
+    ],
+)
+def test_fault_that_requires_the_other_origin_gives_no_gap_upstream_of_it(tmp_path, max_delay_s):
     topology = create_topology()
     topology = replace(topology, trunks=(*topology.trunks, Trunk(1, 2, 20.0, 0.1, 1000)))
     west, east = simulate_change(tmp_path, cut_trunk_between_the_metros, topology, edges=("west-1", "east-1"))
-    assert_seamless([west], max_delay_s=RECOVERY_BOUND_S)
+    assert_seamless([west], max_delay_s=max_delay_s)
     assert east.interruptions in ([], [RecordKind.GAP])
     assert np.diff([frame.time_s for frame in east.frames]).max() < RECOVERY_BOUND_S
 
@@ -392,3 +402,15 @@ def test_failover_through_a_relay_that_has_just_stalled_ends_no_stream(tmp_path)
     topology = replace(topology, nodes=topology.nodes[:-1])
     (stream,) = simulate_change(tmp_path, partial(kill_origin_after_pauses, "east-1"), topology, edges=EDGES[:1])
     assert stream.interruptions == [RecordKind.GAP]
+
+
+@pytest.mark.parametrize(
+    "has_slow_start",
+    [False, pytest.param(True, marks=pytest.mark.xfail(reason="SW1", strict=True, raises=AssertionError))],
+)
+def test_first_keyframe_on_long_new_links_is_on_time(tmp_path, has_slow_start):
+    topology = create_topology()
+    topology = replace(topology, trunks=tuple(replace(trunk, delay_ms=90.0) for trunk in topology.trunks))
+    change = partial(change_origin, Broadcast.drain_origin, "working")
+    streams = simulate_change(tmp_path, change, topology, has_slow_start=has_slow_start)
+    assert_seamless(streams, max_pause_s=RECOVERY_BOUND_S)

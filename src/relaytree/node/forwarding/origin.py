@@ -445,7 +445,7 @@ class Origin:
     def _advance_watermark(self, channel: Channel) -> bool:
         """Return whether the watermark, which bounds the sequence numbers, stays below those of a later process.
 
-        A later process starts at an epoch above the adopted one, so a counter may pass 2^32 once any epoch follows.
+        A later process starts at an epoch above the adopted one, so a counter may leave its range after any epoch.
         """
         plan = self._node.plan
         is_switching = channel.index in plan.former_trees

@@ -8,7 +8,7 @@ predecessor  a request of the successor, or `_is_stop_due`  fixes the final sequ
 successor    that number, from the predecessor or an epoch  continues after it
 edge         the end mark, and every frame before it        subscribes at its new parent
 
-The *end mark* is a keepalive with the watermark `epoch << 32`, which lies between the two origins' watermarks.
+The *end mark* is a keepalive with the watermark `epoch << EPOCH_SHIFT`, between the two origins' watermarks.
 """
 
 import math

@@ -26,7 +26,7 @@ def _predict_interval_s(intervals_s: Sequence[float], keyframe_age_s: float) -> 
 class SwitchoverTiming:
     def __init__(self, epoch: int, now_s: float) -> None:
         self.epoch, self._start_time_s = epoch, now_s
-        self._request_time_s = self._keyframe_deadline_s = -math.inf
+        self._min_keyframe_time_s = self._keyframe_deadline_s = -math.inf
 
     def schedule_stop(self, keyframe_time_s: float, intervals_s: Sequence[float], lead_s: float, now_s: float) -> bool:
         """Return whether the request is due. `intervals_s` are between the keyframes up to `keyframe_time_s`."""
@@ -35,9 +35,11 @@ class SwitchoverTiming:
             return age_s == math.inf or (now_s >= self._start_time_s + _PREDICTION_TIMEOUT_S and age_s < _TOLERANCE_S)
         if interval_s > _TOLERANCE_S and -(age_s + lead_s) % interval_s > _TOLERANCE_S:
             return False
-        self._request_time_s, self._keyframe_deadline_s = now_s, now_s + lead_s + MAX_KEYFRAME_WAIT_S
+        # A GOP that is shorter than the lead has earlier keyframes, which would wait for the tree. A scene cut counts.
+        self._min_keyframe_time_s = now_s + min(max(lead_s + 2 * _TOLERANCE_S - interval_s, 0.0), lead_s - _TOLERANCE_S)
+        self._keyframe_deadline_s = now_s + lead_s + MAX_KEYFRAME_WAIT_S
         return True
 
     def is_keyframe_awaited(self, keyframe_age_s: float, now_s: float) -> bool:
         """Return whether the latest keyframe precedes the one for which the request was scheduled."""
-        return now_s - keyframe_age_s < self._request_time_s and now_s < self._keyframe_deadline_s
+        return now_s - keyframe_age_s < self._min_keyframe_time_s and now_s < self._keyframe_deadline_s
