@@ -120,6 +120,9 @@ class FakeDataPlane:
     def is_newest_sequence(self, channel: int, sequence: int) -> bool:
         return sequence >= self.announced_sequence
 
+    def is_catching_up(self, channel: int) -> bool:
+        return False
+
     def is_frame_demoted(self, channel: int, sequence: int) -> bool:
         return sequence in self.demoted_sequences and sequence in self.get_buffered_frames(channel)
 

@@ -187,6 +187,9 @@ class DataPlane(Protocol):
         Only then does the node obtain every later frame. It may give up those that preceded a recovery.
         """
 
+    def is_catching_up(self, channel: int) -> bool:
+        """Return whether frames of a publisher's backlog may wait on the path."""
+
     def is_frame_demoted(self, channel: int, sequence: int) -> bool:
         """Return whether frame `sequence` is buffered and is stale or excess, so that it has low priority on links."""
 

@@ -25,6 +25,13 @@ def test_late_record_is_required_within_one_second_and_excuses_nothing(history, 
     assert history.check() == UNEXCUSED_KINDS | expected
 
 
+def test_late_record_on_a_timely_stream_is_rejected(history):
+    for time_s, is_late, delay_ms in ((3, True, 16_000), (3.2, False, 50)):
+        record = LateRecord(START_TIME_S + time_s, history.east.get_index(time_s), is_late, delay_ms)
+        history.east.request.late_records.append(record)
+    assert history.check() == {"wrong_answer"}
+
+
 def test_history_of_a_release_without_late_records_requires_none(history):
     delay_frames(history.east, 3, 8)
     assert history.check() == UNEXCUSED_KINDS

@@ -181,6 +181,12 @@ class ForwardingCore:
         state = self.state.channels[channel]
         return state.is_healthy and state.loss_time_s is None and sequence >= state.buffer.last_sequence
 
+    def is_catching_up(self, channel: int) -> bool:
+        state = self.state.channels[channel]
+        poll = self.state.spare_polls.get(state)
+        has_backlog = poll is not None and self.state.clock() < poll.backlog_time_s + 2 * spare_rates.POLL_INTERVAL_S
+        return has_backlog or state.pacing_state.is_delayed
+
     def is_frame_demoted(self, channel: int, sequence: int) -> bool:
         return self.state.channels[channel].buffer.is_frame_demoted(sequence)
 
@@ -542,6 +548,9 @@ class ForwardingCore:
             listener.handle_end(refusal)
 
     def _release_channel(self, channel: Channel) -> None:
+        active = channel.active
+        if active is not None and active.is_repair and self.check_measured_delay(channel.index):
+            self.state.shed_repair_epochs[channel.index] = self.plan.epoch  # A queue has ended its streams.
         for upstream in channel.get_upstreams():
             self._upstreams.close_upstream(upstream)
         if channel.is_detoured:

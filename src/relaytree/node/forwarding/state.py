@@ -356,6 +356,7 @@ class SparePoll:
 
     start_s: float
     end_s: float = math.inf
+    backlog_time_s: float = -math.inf  # Of the latest request that was not speculative.
     requested_kbps: int = 0
     is_speculative: bool = False  # See `KeepaliveKind.STALL`.
     spare_kbps: int = 0  # Of the widest path from the node to a viewer.

@@ -211,7 +211,9 @@ class CapacityEstimator:
         count = len(self._list_queued_samples())
         if not _MIN_STEADY_SAMPLE_COUNT < count <= len(total._samples):
             return False
-        max_deviation_kbps = min(self._compute_deviation_kbps(count) / 2, _MAX_STEADY_DEVIATION * total.capacity_kbps)
+        if (deviation_kbps := self._compute_deviation_kbps(count)) < 2 * _RATE_RESOLUTION_KBPS:
+            return False  # Whole segments alone make a constant rate vary that much.
+        max_deviation_kbps = min(deviation_kbps / 2, _MAX_STEADY_DEVIATION * total.capacity_kbps)
         return total._compute_deviation_kbps(count) < max_deviation_kbps
 
     def describe_shortage(self, resource: str, extra_kbps: float = 0.0) -> Refusal:

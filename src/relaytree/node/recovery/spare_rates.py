@@ -36,6 +36,8 @@ def record_poll(node: NodeState, channel: Channel, requested_kbps: int, kind: Ke
     poll.end_s, poll.requested_kbps = now_s + _POLL_TIMEOUT_S, requested_kbps
     if kind is not KeepaliveKind.IDLE:
         poll.is_speculative = kind is KeepaliveKind.STALL
+    if requested_kbps and not poll.is_speculative:
+        poll.backlog_time_s = now_s
     node.due_spare_polls[channel] = None
     for downstream in channel.get_granted_downstreams():
         paced_subscriptions.start_pacing(node, downstream)

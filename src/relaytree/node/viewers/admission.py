@@ -77,6 +77,8 @@ class Admission:
         contiguous_sequence = self._data_plane.find_contiguous_start(self._channel, self.last_sequence)
         is_idle = live_sequence == self.last_sequence + 1
         is_live, starts = self._is_live(now_s) and (is_idle or not self._is_newest_frame_demoted()), []
+        # A keepalive does not show the age of a frame that waits.
+        is_live &= not (is_idle and self._data_plane.is_catching_up(self._channel))
         if live_sequence is None:  # A stream would begin late, and the next data shows whether the path still works.
             max_age_s = max(self._definition.delay_bound_ms / 1000, MAX_PATH_DELAY_S)
             is_live &= now_s <= self._progress.live_time_s + max_age_s
@@ -119,6 +121,9 @@ class Admission:
             return self._data_plane.plan.refusals.get(self._channel) if is_due else None
         if (overload := self._data_plane.get_overload(self._channel)) is not None:
             return overload
+        is_awaiting_frame = viewer.after_sequence is None and viewer.keyframe_timeout_s is None
+        if is_awaiting_frame and self._progress.is_fresh(now_s) and self._data_plane.is_catching_up(self._channel):
+            return self.describe_lateness("capacity", now_s - request_time_s)
         timeout_s = viewer.keyframe_timeout_s if viewer.after_sequence is None else ADMISSION_TIMEOUT_S
         if timeout_s is None or not self._is_live(now_s):
             return self._data_plane.get_loss_cause(self._channel) or self._describe_outage(ADMISSION_TIMEOUT_S, now_s)
@@ -135,7 +140,8 @@ class Admission:
             self.upstream_refusal = None
         plan, name = self._data_plane.plan, self._definition.name
         message = f"{plan.name} has received no live data of {name} from its origin for {timeout_s:g} s"
-        delay_refusal = self.describe_lateness("delay", self._progress.delay_s) if self._is_path_late(now_s) else None
+        reason = "delay" if self._data_plane.check_measured_delay(self._channel) else "capacity"
+        delay_refusal = self.describe_lateness(reason, self._progress.delay_s) if self._is_path_late(now_s) else None
         refusal = plan.refusals.get(self._channel) or self.upstream_refusal or delay_refusal
         return refusal or Refusal("unreachable", message)
 

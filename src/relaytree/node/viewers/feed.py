@@ -336,10 +336,7 @@ class ChannelFeed:
         return overload or self._admission.describe_lateness(reason, self.late_delay_ms / 1000)
 
     def _admit_viewers(self, viewers: Collection[Viewer], now_s: float, live_sequence: int | None = None) -> None:
-        # A keepalive does not show the age of a frame that waits in a catch-up.
-        is_idle = live_sequence == self._admission.last_sequence + 1
-        is_age_unknown = is_idle and self._pacing_wait_s > 0
-        if is_age_unknown or self._is_newest_data_late() or self._find_late_delivery() is not None:
+        if self._is_newest_data_late() or self._find_late_delivery() is not None:
             viewers = [viewer for viewer in viewers if viewer.after_sequence is not None]
         frames, end_sequence = self._data_plane.get_buffered_frames(self._channel), self._admission.last_sequence + 1
         for viewer, first_sequence, first_frame in self._admission.select_starts(viewers, now_s, live_sequence):
@@ -385,6 +382,9 @@ class ChannelFeed:
             is_gap_permitted |= cohort.buffer.next_sequence >> EPOCH_SHIFT != (last_sequence + 1) >> EPOCH_SHIFT
             is_overloaded = not is_gap_permitted and self._data_plane.get_loss_cause(self._channel) is not None
             cohort.delivery.apply_event(Event.OVERLOAD_LOSS if is_overloaded else Event.LOSS)
+            if is_overdue:
+                min_time_us = 1e6 * (now_s - self._delay_bound_s)
+                cohort.buffer.join_holes(lambda frame: self._clocks.read_ingest_time_us(frame) < min_time_us)
         if cohort.delivery.state is ENDED:
             self._set_timer(now_s)
             return

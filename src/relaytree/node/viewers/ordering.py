@@ -4,6 +4,7 @@ Invariant: the frames and gaps that a `ReorderBuffer` has returned cover every s
 `next_sequence - 1` exactly once, in order.
 """
 
+from collections.abc import Callable
 from typing import NamedTuple
 
 from relaytree.model.origin_assignment import EPOCH_SHIFT
@@ -29,6 +30,20 @@ class ReorderBuffer:
 
     def has_hole(self, last_sequence: int) -> bool:
         return self.next_sequence + len(self.pending_frames) <= last_sequence
+
+    def join_holes(self, is_late: Callable[[Buffer], bool]) -> None:
+        """Discard the late frames between two holes, so that one outage is one gap."""
+        start = max(self.pending_frames, default=0)
+        while start - 1 in self.pending_frames:
+            start -= 1
+        earlier_sequences = [sequence for sequence in self.pending_frames if sequence < start]
+        if (
+            earlier_sequences
+            and self.next_sequence not in self.pending_frames
+            and is_late(self.pending_frames[max(earlier_sequences)])
+        ):
+            for sequence in earlier_sequences:
+                del self.pending_frames[sequence]
 
     def pop_output(self, last_sequence: int, replay_limit: int) -> list[Buffer | Gap]:
         """Return what can be emitted, given that missing frames below `replay_limit` will never arrive.

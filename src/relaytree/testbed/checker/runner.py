@@ -31,6 +31,7 @@ _STREAM_CHECKS = (
     stalls.check_interruption,
     stalls.check_resumption,
     lateness.check_announcement,
+    lateness.check_reported_delays,
     lateness.check_duration,
     answers.check_answer_time,
     answers.check_answer_content,

@@ -30,6 +30,16 @@ def check_announcement(stream: Stream) -> Iterator[Violation]:
             yield stream.create_violation(Kind.SILENT_LATENESS, start_time_s + ANNOUNCEMENT_LIMIT_S, message)
 
 
+def check_reported_delays(stream: Stream) -> Iterator[Violation]:
+    """A record describes the next frame, or a keepalive that is newer than the previous frame."""
+    for record in stream.request.late_records:
+        if record.is_late and (index := record.frame_count):
+            max_delay_s = max([record.time_s - stream.send_times_s[index - 1], *stream.delays_s[index : index + 1]])
+            if record.delay_ms / 1000 > max_delay_s + stream.pair.delay_bound_s:
+                message = f"a late record has delay_ms={record.delay_ms}; expected at most {1000 * max_delay_s:.0f}"
+                yield stream.create_violation(Kind.WRONG_ANSWER, record.time_s, message)
+
+
 def check_duration(stream: Stream) -> Iterator[Violation]:
     for start_time_s, end_time_s in _list_late_intervals_s(stream):
         if end_time_s > start_time_s + LATENESS_LIMIT_S + _sum_pauses_s(stream.pair, start_time_s, end_time_s):
