@@ -19,7 +19,7 @@ def test_edge_exits_only_without_children_or_on_a_second_signal(has_second_signa
             await asyncio.sleep(0)
 
     async def stop_node():
-        task = asyncio.create_task(process._drain_node(node, signal_received))
+        task = asyncio.create_task(process._drain_node(node, node.count_child_subscriptions, signal_received))
         for child_count in (3, 1):
             state.child_count = child_count
             await advance_clock(100)

@@ -78,7 +78,7 @@ async def serve_node(options: ProcessOptions, event_log: EventLog) -> None:
         _logger.info("node_started", listen_address=options.listen_address, http_address=options.http_address)
         await signal_received.wait()
         signal_received.clear()
-        count_remaining: Callable[[], int] = node.count_child_subscriptions
+        count_remaining: Callable[[], int] = node.count_supplied_children
         if process_config.role == "origin":
             count_remaining = partial(node.switchovers.count_unfinished_channels, node.state.clock())
         await _drain_node(node, count_remaining, signal_received)

@@ -81,6 +81,18 @@ def test_crash_of_either_parent_during_a_move_loses_no_frame(killed_relay):
     diamond.assert_timely_delivery()
 
 
+def test_stopping_relay_does_not_wait_for_children_after_the_loss_of_the_origin():
+    diamond = Diamond(0.005, 0.005)
+    cores = [diamond.overlay.get_process(node).core for node in (1, MOVING_NODE)]
+    for core in cores:
+        core.start_draining()
+    diamond.network.run_for(1)
+    assert [core.count_supplied_children() for core in cores] == [1, 1]
+    diamond.network.kill_process(0)
+    diamond.network.run_for(1)
+    assert [core.count_supplied_children() for core in cores] == [0, 0]
+
+
 def test_load_of_an_idle_link_at_most_doubles_in_three_round_trips():
     diamond, counts = Diamond(0.04, 0.04, channel_count=12), []
     diamond.set_parent(2)

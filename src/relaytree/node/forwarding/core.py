@@ -131,6 +131,10 @@ class ForwardingCore:
         self.state.is_draining = True
         self.state.report_callback()
 
+    def count_supplied_children(self) -> int:
+        """Return the child subscriptions, without those of channels that every parent has failed to provide."""
+        return sum(len(channel.downstreams) for channel in self.state.channels.values() if not channel.is_blocked)
+
     def count_child_subscriptions(self) -> int:
         return sum(len(link.downstreams) for link in self.state.active_outgoing_links)
 
