@@ -38,6 +38,8 @@ Cells are ended streams; late frames. Rows are cumulative from the second on.
 Other seeds gained less. Of 57 periodic runs without jitter, the ends fell from 61 to 50, and of 30 with it from 63 to 37. With VBR and no jitter they
 **rose from 46 to 58** in 23 runs. These seeds also showed that jitter could still pass for evidence, on paths far below their limit: 50 refusals before, 25
 after, and none since the lag must exceed the path's longest pauses. The mean first frame on those paths rose from 0.9 to 1.1 s.
+A third set of 160 seeds influenced no decision. Its ends fell from 195 to 101 (periodic 88 to 21, VBR 107 to 80), and its refusals far below the
+limit from 29 to 0. Near the limit, an early join is refused in favour of a later one slightly more often: 73 times instead of 67.
 Of 40 new seeds of `relaytree search --only throttle`, 14 failed before and 13 after.
 
 | failed attempt | result |
