@@ -264,7 +264,8 @@ class LoadShedder:
         )
         links = (link for link in queued_links if link.capacity.is_lagging and link.capacity.load_kbps)
         paths = {self._node.get_path(link.source) for link in links}
-        if self._is_ingress_full or (len(paths) > 1 and overload.ingress.is_overloaded):
+        is_lasting = overload.ingress.is_overloaded or overload.ingress.has_lasting_shortage
+        if self._is_ingress_full or (len(paths) > 1 and is_lasting):
             overload.ingress_limit_time_s = now_s
         is_short = overload.ingress.is_short and (
             overload.is_ingress_limited(now_s) or self._has_unrelated_shortages(now_s)
