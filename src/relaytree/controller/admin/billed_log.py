@@ -179,12 +179,15 @@ class BilledLog:
 
     async def _update_channel_shares(self) -> None:
         while True:
-            start_time_s, plan = time.monotonic(), self._replica.saved.plan
+            # CPU time, because a wait for a busy host would leave the shares outdated for 50 times as long.
+            start_time_s, plan = time.process_time(), self._replica.saved.plan
             if self._replica.planning.is_leader and plan is not None:
                 demand = await get_live_demand(self._replica, plan.topology)
                 shares = await asyncio.to_thread(compute_channel_shares, plan, demand)
                 self._unsaved_shares = shares.tobytes()
-            await asyncio.sleep(max(MIN_SHARE_INTERVAL_S, (time.monotonic() - start_time_s) / MAX_SHARE_CPU_FRACTION))
+            await asyncio.sleep(
+                max(MIN_SHARE_INTERVAL_S, (time.process_time() - start_time_s) / MAX_SHARE_CPU_FRACTION)
+            )
 
 
 def replay_log(log: Log) -> tuple[Ledger, Plan | None]:

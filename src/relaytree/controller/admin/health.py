@@ -139,13 +139,15 @@ class HealthMonitor:
 
     async def _sample_demand(self) -> None:
         while True:
-            now_s = time.monotonic()
+            now_s, start_cpu_time_s = time.monotonic(), time.process_time()
             if (plan := self._replica.saved.plan) is not None:
                 channels, edges, counts = await get_live_demand(self._replica, plan.topology)
                 is_refused = await asyncio.to_thread(find_refused_pairs, plan, channels, edges)
                 self._refused_audiences = _sum_by_index(channels[is_refused], counts[is_refused])
                 self._update_audiences(plan, await asyncio.to_thread(_sum_by_index, channels, counts), now_s)
-            await asyncio.sleep(max(SAMPLE_INTERVAL_S, (time.monotonic() - now_s) / _MAX_DEMAND_CPU_FRACTION))
+            await asyncio.sleep(
+                max(SAMPLE_INTERVAL_S, (time.process_time() - start_cpu_time_s) / _MAX_DEMAND_CPU_FRACTION)
+            )
 
     def _update_audiences(self, plan: Plan, viewer_counts: dict[int, int], now_s: float) -> None:
         """A channel without a publisher keeps its largest audience, because its viewers leave for that reason."""
