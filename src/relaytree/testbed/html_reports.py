@@ -36,7 +36,8 @@ def write_run_report(report: Report, directory: Path) -> None:
         (
             *(fault.time_s, fault.action, fault.format_target(), fault.cut_off_pair_count, fault.downstream_pair_count),
             fault.max_stall_ms if fault.downstream_pair_count else None,
-            *(fault.lost_frame_count + fault.cut_off_lost_frame_count, fault.ended_stream_count, fault.next_epoch_ms),
+            fault.lost_frame_count + fault.cut_off_lost_frame_count,
+            *(fault.ended_stream_count + fault.cut_off_ended_stream_count, fault.next_epoch_ms),
         )
         for fault in report.faults
     ]

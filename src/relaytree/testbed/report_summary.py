@@ -115,7 +115,7 @@ def _create_faults_table(report: Report) -> Table:
             str(fault.downstream_pair_count),
             f"{fault.max_stall_ms:.0f}" if fault.downstream_pair_count else "-",
             str(fault.lost_frame_count + fault.cut_off_lost_frame_count),
-            str(fault.ended_stream_count),
+            str(fault.ended_stream_count + fault.cut_off_ended_stream_count),
             "-" if fault.next_epoch_ms is None else f"{fault.next_epoch_ms:.0f}",
         )
     return table

@@ -29,7 +29,8 @@ class FaultEffect(msgspec.Struct):
     downstream_pair_count: int = 0
     max_stall_ms: float = 0.0  # The longest interval without a frame that overlaps the 2 s after the fault.
     lost_frame_count: int = 0
-    ended_stream_count: int = 0  # Subscriptions that got an end record, of both kinds of pairs.
+    ended_stream_count: int = 0  # Subscriptions of the downstream pairs that got an end record.
+    cut_off_ended_stream_count: int = 0  # The same for the pairs that the fault left without a path.
 
     def format_target(self) -> str:
         is_resolved_by_role = self.target.startswith(("relay:", "planner:"))
@@ -143,7 +144,7 @@ class ViewerStatistics:
             # A gap marker precedes the first frame after a stall, and counts for the first fault that explains it.
             lost_frame_count = sum(count for time_s, count in gaps if first_time_s <= time_s <= nearby_times_s[-1])
             gaps = [gap for gap in gaps if gap[0] > nearby_times_s[-1]]
-            effect.ended_stream_count += sum(
+            ended_stream_count = sum(
                 stream.request.outcome == "ended" and first_time_s <= stream.request.end_time_s <= last_time_s
                 for stream in streams
             )
@@ -151,9 +152,11 @@ class ViewerStatistics:
             self._counted_pairs.add((index, pair.channel, pair.edge))
             if is_cut_off:
                 effect.cut_off_pair_count += is_new_pair
+                effect.cut_off_ended_stream_count += ended_stream_count
                 effect.cut_off_lost_frame_count += lost_frame_count
                 continue
             effect.downstream_pair_count += is_new_pair
+            effect.ended_stream_count += ended_stream_count
             effect.lost_frame_count += lost_frame_count
             effect.max_stall_ms = max(effect.max_stall_ms, round(float(np.diff(nearby_times_s).max()) * 1000, 1))
 

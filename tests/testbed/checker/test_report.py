@@ -55,7 +55,8 @@ def test_fault_counts_each_pair_once_and_each_ended_stream(history, monkeypatch,
     for viewing in (history.east, history.watch("east-2", 1), history.watch("east-2", 2)):
         viewing.end(5, 6)
     report = create_report(history.write())
-    assert (getattr(report.faults[0], field), report.faults[0].ended_stream_count) == (pair_count, 3)
+    ended_count = report.faults[0].ended_stream_count + report.faults[0].cut_off_ended_stream_count
+    assert (getattr(report.faults[0], field), ended_count) == (pair_count, 3)
     run_verify(history.directory, monkeypatch)
     assert "<th>ended streams</th>" in (history.directory / "report.html").read_text()
     assert re.search(rf"ended[\s\S]*pause {target} .* 3 +-", capsys.readouterr().out)
