@@ -1,7 +1,6 @@
 """Parallel runs. Each worker and its clusters get their own CPUs, so that no test disturbs another's deadlines."""
 
 import os
-from pathlib import Path
 
 import pytest
 from hypothesis import settings
@@ -21,11 +20,3 @@ def pytest_configure(config: pytest.Config) -> None:
         index, cpu_count = int(config.workerinput["workerid"].removeprefix("gw")), len(cpus) // worker_count
         if cpu_count >= CPUS_PER_WORKER:
             os.sched_setaffinity(0, cpus[index * cpu_count : (index + 1) * cpu_count])
-
-
-def pytest_collection_modifyitems(items: list[pytest.Item]) -> None:
-    """Mark the cases of the known issue RG1. Their limits and seeds are unchanged."""
-    node_ids = Path(__file__).with_name("regressions.txt").read_text().splitlines()
-    for item in items:
-        if item.nodeid in node_ids:
-            item.add_marker(pytest.mark.xfail(reason="RG1", strict=True, raises=AssertionError))
