@@ -48,6 +48,10 @@ class Snapshot(msgspec.Struct, frozen=True, array_like=True):
     history_row_size: int = _VERSION_1_HISTORY_ROW.size  # Files of format version 1 omit it.
 
     def __post_init__(self) -> None:
+        if self.history_row_size not in (_VERSION_1_HISTORY_ROW.size, HISTORY_ROW.size):
+            raise ValueError(f"unknown history_row_size {self.history_row_size}")
+        if len(self.history) % self.history_row_size:
+            raise ValueError(f"history has {len(self.history)} bytes, not a multiple of {self.history_row_size}")
         if self.history_row_size != HISTORY_ROW.size:
             rows = _VERSION_1_HISTORY_ROW.iter_unpack(self.history)
             msgspec.structs.force_setattr(self, "history", b"".join(HISTORY_ROW.pack(*row) for row in rows))
