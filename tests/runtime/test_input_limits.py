@@ -84,7 +84,6 @@ async def test_slowed_publisher_loses_no_byte() -> None:
         assert (await send_request(port, UPLOAD % b"valid" + 15 * SMALL_CHUNKS + b"0\r\n\r\n")).endswith(b"150000")
 
 
-@pytest.mark.xfail(reason="IN1", raises=AssertionError)  # Not strict: the share depends on the speed of the CPU.
 def test_small_tls_records_of_a_publisher_take_a_bounded_share_of_the_time(tmp_path) -> None:
     async def measure_share() -> float:
         async with serve_uploads(ServerCertificate(tmp_path / "processes" / "planner-1")) as port:

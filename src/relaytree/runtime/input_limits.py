@@ -121,6 +121,7 @@ class LimitedConnection(asyncio.BufferedProtocol):
         self._request_duration_s = CONNECTION_DURATION_S  # The CPU time since the previous answer.
         self._unparsed_data = b""  # While there is any, the transport is paused.
         self._is_paused_by_protocol = self._is_paused = self._is_refunded = False
+        self._is_expensive = False  # Reads are then small, so that `_MAX_READ_DURATION_S` covers their whole cost.
 
     def connection_made(self, transport: asyncio.BaseTransport) -> None:
         self.transport = cast(asyncio.Transport, transport)
@@ -134,7 +135,8 @@ class LimitedConnection(asyncio.BufferedProtocol):
 
     def get_buffer(self, _size_hint: int) -> memoryview:
         buffer = self._budgets.read_buffer
-        return buffer if self._state is InputState.AUTHENTICATED else buffer[:_UNAUTHENTICATED_READ_BYTES]
+        has_large_reads = self._state is InputState.AUTHENTICATED and not self._is_expensive
+        return buffer if has_large_reads else buffer[:_UNAUTHENTICATED_READ_BYTES]
 
     def buffer_updated(self, size_bytes: int) -> None:
         self.data_received(self._budgets.read_buffer[:size_bytes].tobytes())
@@ -241,6 +243,9 @@ class LimitedConnection(asyncio.BufferedProtocol):
             self.record_work(duration_s)
         elif (excess_duration_s := duration_s - _AUTHENTICATED_BYTE_DURATION_S * len(data)) > 0:
             self._cpu_budget.record_work(excess_duration_s)
+            self._is_expensive |= duration_s >= _MAX_READ_DURATION_S
+        else:
+            self._is_expensive = False
         self._update_reading()
 
     def _update_reading(self) -> None:
