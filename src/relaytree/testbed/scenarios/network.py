@@ -116,13 +116,15 @@ def _generate_channels(
 ) -> tuple[Channel, ...]:
     count = parameters.channel_count
     bitrates_kbps = rng.choice(list(_BITRATE_PROBABILITIES), count, p=list(_BITRATE_PROBABILITIES.values()))
+    origins = rng.permutation(count) % origin_count
+    frame_rates = rng.choice(list(_FPS_PROBABILITIES), count, p=list(_FPS_PROBABILITIES.values()))
     return tuple(
         map(
             Channel,
             [f"channel-{number:05d}" for number in range(1, count + 1)],
-            (rng.permutation(count) % origin_count).tolist(),
+            origins.tolist(),
             np.rint(bitrates_kbps * parameters.bitrate_scale).tolist(),
-            rng.choice(list(_FPS_PROBABILITIES), count, p=list(_FPS_PROBABILITIES.values())).astype(float).tolist(),
+            [float(parameters.fps or frame_rate) for frame_rate in frame_rates],
             [_KEYFRAME_INTERVAL_S] * count,
             rng.integers(5, 11, count).astype(float).tolist(),
         )

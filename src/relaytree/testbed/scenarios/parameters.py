@@ -15,6 +15,7 @@ class ScenarioParameters:
     viewer_count: int = 2_500_000
     duration_s: int = 600
     bitrate_scale: float = 1.0
+    fps: float | None = None  # None: a mix of the usual frame rates.
     edge_egress_mbps: float = 10_000
     origin_egress_mbps: float = 40_000
     trunk_capacities_mbps: tuple[float, ...] = (10_000, 20_000, 40_000)
@@ -82,6 +83,21 @@ SCENARIO_PARAMETERS = {
             Fault(146, "kill_rollback", "node:chicago-001", 5),
             Fault(155, "isolate", "site:nashville", 8),
             Fault(166, "pause", "planner:all", 6),
+        ),
+    ),
+    "curlew-1200": ScenarioParameters(
+        viewer_count=4000,
+        duration_s=75,
+        bitrate_scale=0.02,
+        fps=5,
+        flash_start_s=10,
+        flash_ramp_s=30,
+        flash_initial_viewers=8,
+        flash_peak_viewers=1200,
+        faults=(
+            Fault(45, "kill", "relay:busiest", 6),
+            Fault(55, "kill", "planner:leader", 6),
+            Fault(65, "cut", "trunk:dallas/houston", 5),
         ),
     ),
     "curlew": ScenarioParameters(),
