@@ -9,7 +9,7 @@ from relaytree.model.scenario import Operation
 from relaytree.model.scenario_files import read_scenario, write_scenario
 from relaytree.model.topology import Node
 from relaytree.testbed.history.manifest import AppliedOperation
-from tests.support.history import START_TIME_S, TOPOLOGY, check_directory
+from tests.support.history import START_TIME_S, TOPOLOGY, TREE, check_directory
 
 
 def add_operation(history, action, target, start_time_s, end_time_s):
@@ -84,6 +84,30 @@ def test_backlog_excuses_delay_only_for_ten_seconds_on_a_full_path(history, capa
     add_operation(history, "stall", "channel:news", 5, 6)
     history.west.hold_frames(time_s, time_s + 0.9)
     assert check_with_scheduled_operation(history, Operation(5, "stall", "channel:news", 1)) == expected
+
+
+@pytest.mark.parametrize(("reserved_kbps", "expected"), [(40_000, {"delay"}), (3_000, set())])
+def test_backlog_without_planners_excuses_delay_only_beyond_the_reservation(history, reserved_kbps, expected):
+    history.save_epoch(2, 1, dict.fromkeys(TREE, reserved_kbps))
+    history.topology = replace(
+        TOPOLOGY,
+        nodes=tuple(replace(node, egress_mbps=1000) for node in TOPOLOGY.nodes),
+        trunks=tuple(replace(trunk, capacity_mbps=1000) for trunk in TOPOLOGY.trunks),
+    )
+    history.add_fault("pause", "planner:all", 4, 5)
+    add_operation(history, "stall", "channel:news", 5, 6)
+    history.west.hold_frames(6, 6.9)
+    assert check_with_scheduled_operation(history, Operation(5, "stall", "channel:news", 1)) == expected
+
+
+@pytest.mark.parametrize(("has_fault", "expected"), [(False, False), (True, True)])
+def test_backlog_does_not_extend_the_deadline_after_a_fault(history, has_fault, expected):
+    history.topology = replace(TOPOLOGY, trunks=tuple(replace(trunk, capacity_mbps=4) for trunk in TOPOLOGY.trunks))
+    add_operation(history, "stall", "channel:news", 5, 6)
+    if has_fault:
+        history.add_fault("pause", "node:origin", 7, 0.1)
+    history.west.hold_frames(7, 10)
+    assert ("stall" in check_with_scheduled_operation(history, Operation(5, "stall", "channel:news", 1))) == expected
 
 
 def test_operation_that_was_not_applied_is_missing_evidence(history):

@@ -3,7 +3,7 @@
 import pytest
 from msgspec.structs import replace
 
-from relaytree.model.topology import Node
+from relaytree.model.topology import Node, Site, Trunk
 from relaytree.testbed.history.manifest import AppliedOperation
 from tests.support.history import START_TIME_S, TOPOLOGY
 
@@ -34,8 +34,23 @@ def test_failover_is_one_gap_marker(history):
     assert history.check() == set()
 
 
-@pytest.mark.parametrize(("sites", "expected"), [(("east", "west"), set()), (("east",), {"gap"})])
-def test_cuts_excuse_a_failover_only_where_the_origin_has_no_path(history, sites, expected):
+@pytest.mark.parametrize(
+    ("origins_share_a_trunk", "sites", "expected"),
+    [
+        (False, ("east", "west"), set()),
+        (False, ("east",), {"gap"}),
+        (True, ("east", "west"), {"gap"}),
+        (True, ("east", "backup"), set()),
+    ],
+)
+def test_cuts_excuse_a_failover_only_if_they_separate_the_origins(history, origins_share_a_trunk, sites, expected):
+    trunks = [Trunk(3, 1, 10, 1.0, 80), *([Trunk(0, 3, 10, 1.0, 80)] if origins_share_a_trunk else [])]
+    history.topology = replace(
+        history.topology,
+        sites=(*TOPOLOGY.sites, Site("backup", 0.5, 0.1)),
+        nodes=(*TOPOLOGY.nodes, Node("backup", 3, "origin", 100)),
+        trunks=(*TOPOLOGY.trunks, *trunks),
+    )
     history.faults.clear()
     history.scenario_faults.clear()
     for site in sites:

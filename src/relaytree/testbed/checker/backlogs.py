@@ -2,7 +2,7 @@
 
 from collections.abc import Iterator
 
-from relaytree.testbed.checker.feasibility import can_carry_backlog
+from relaytree.testbed.checker.feasibility import Capacity, can_carry_backlog
 from relaytree.testbed.checker.observations import Observations
 
 MAX_BACKLOG_DURATION_S = 10.0
@@ -16,7 +16,9 @@ def find_backlog_intervals_s(observations: Observations, channel: int, edge: int
         )
         links = [(subscription.parent, subscription.child) for subscription in upstream]
         # Without a planner majority, no capacity outside the reservations is free.
-        if observations.faults.find_planner_absence_time_s(start_time_s, end_time_s + bound_s) is not None or not all(
-            can_carry_backlog(observations, channel, link, start_time_s, end_time_s) for link in links
+        has_majority = observations.faults.find_planner_absence_time_s(start_time_s, end_time_s + bound_s) is None
+        capacity = Capacity.UNRESERVED if has_majority else Capacity.RESERVED
+        if not all(
+            can_carry_backlog(observations, channel, link, start_time_s, end_time_s, capacity) for link in links
         ):
             yield end_time_s, last_time_s + bound_s

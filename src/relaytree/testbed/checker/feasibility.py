@@ -146,15 +146,21 @@ def _search_path(
 
 
 def can_carry_backlog(
-    observations: Observations, channel: int, link: LinkKey, start_time_s: float, end_time_s: float
+    observations: Observations, channel: int, link: LinkKey, start_time_s: float, end_time_s: float, capacity: Capacity
 ) -> bool:
-    """Return whether the unreserved capacity of `link` carries in time the frames that a stall has held back."""
+    """Return whether `capacity` on `link` carries in time the frames that a stall has held back."""
     topology, drain_time_s = observations.topology, observations.topology.channels[channel].delay_bound_ms / 1000
     backlog_kbit = _compute_required_kbps(observations, [channel]) * (end_time_s - start_time_s)
-    taken_kbps = _measure_usage(observations, math.floor(start_time_s) - 1).taken_kbps[Capacity.UNRESERVED]
-    sites = topology.nodes[link[0]].site, topology.nodes[link[1]].site
-    free_kbps = [topology.nodes[link[0]].egress_mbps * 1000 - taken_kbps[link[0]]]
-    free_kbps += [trunk.capacity_mbps * 1000 - taken_kbps[sites] for trunk in topology.trunks if trunk.sites == sites]
+    usage = _measure_usage(observations, math.floor(start_time_s) - 1)
+    free_kbps: list[float]
+    if capacity is Capacity.RESERVED:
+        used_kbps = _compute_required_kbps(observations, {channel, *usage.link_channels[link]})
+        free_kbps = [usage.reserved_kbps[link[0]].get(link[1], 0) - used_kbps]
+    else:
+        taken_kbps, sites = usage.taken_kbps[capacity], (topology.nodes[link[0]].site, topology.nodes[link[1]].site)
+        free_kbps = [topology.nodes[link[0]].egress_mbps * 1000 - taken_kbps[link[0]]]
+        trunks = (trunk for trunk in topology.trunks if trunk.sites == sites)
+        free_kbps += [trunk.capacity_mbps * 1000 - taken_kbps[sites] for trunk in trunks]
     return min(free_kbps) * _QUEUE_DELAY_SHARE * drain_time_s >= backlog_kbit
 
 

@@ -29,7 +29,7 @@ def _spans_origin_change(stream: Stream, gap: GapRecord) -> bool:
     """Return whether the gap covers the numbers that a restarted origin, or the successor of a failed one, skipped.
 
     Only a restart is exempt from the 2 s. A viewer that resumes gets the marker of a failover whenever it does so.
-    An origin also counts as failed for an edge to which faults have left it no path.
+    A failover requires a fault of one of the origins, or one that separates them.
     """
     faults = stream.pair.observations.faults
     origins = faults.list_origins(stream.pair.channel)
@@ -46,8 +46,7 @@ def _spans_origin_change(stream: Stream, gap: GapRecord) -> bool:
         for outage in faults.select_outages(first_time_s - RECOVERY_LIMIT_S, gap.time_s)
         if is_resuming or outage not in stream.pair.avoidable_stops
     )
-    connected_origins = faults.select_connected_origins(stream.pair.channel, stream.pair.edge, outages)
-    has_changed = (may_fail_over and not set(previous_origins) <= set(connected_origins)) or any(
+    has_changed = (may_fail_over and faults.are_origins_separated(stream.pair.channel, outages)) or any(
         (may_fail_over and outage.nodes.intersection(origins))
         or (outage.is_kill and first_time_s < outage.end_time_s and outage.nodes.intersection(previous_origins))
         for outage in outages

@@ -44,7 +44,8 @@ def check_stalls(stream: Stream) -> Iterator[Violation]:
 def _compute_deadline_s(pair: Pair, send_time_s: float, receive_time_s: float) -> float:
     """Return the deadline after a live frame: 2 s from the fault that stopped the stream, or else from its arrival.
 
-    A fault that begins during the stall does not extend it, unless it pauses the edge.
+    A fault that begins during the stall does not extend it, unless it pauses the edge. A publisher's backlog
+    extends it only if no fault has stopped the stream.
     """
     extension_s = max(0.0, pair.frame_period_s - _NORMAL_FRAME_PERIOD_S)
     next_frame_time_s = receive_time_s + extension_s + _NORMAL_FRAME_PERIOD_S
@@ -59,7 +60,7 @@ def _compute_deadline_s(pair: Pair, send_time_s: float, receive_time_s: float) -
         first_time_s, last_time_s = pair.get_recovery_window_s(pause)
         if send_time_s < pause.end_time_s and first_time_s <= deadline_s:
             deadline_s = max(deadline_s, last_time_s + extension_s)
-    for start_time_s, end_time_s in pair.backlog_intervals_s:
+    for start_time_s, end_time_s in () if times_s else pair.backlog_intervals_s:
         if start_time_s <= deadline_s:
             deadline_s = max(deadline_s, end_time_s)
     return pair.extend_deadline_s(deadline_s)

@@ -123,6 +123,16 @@ class FaultTimeline:
             and nodes[edge].site in self._find_reachable_sites(nodes[origin].site, outages)
         ]
 
+    def are_origins_separated(self, channel: int, outages: tuple[Outage, ...]) -> bool:
+        """Return whether `outages` cut the trunk between the channel's two origins, or else every chain of trunks."""
+        first_site, second_site = (self._topology.nodes[origin].site for origin in self.list_origins(channel))
+        cut_trunks = {trunk for outage in outages if not outage.is_slowdown for trunk in outage.trunks}
+        if first_site == second_site or not cut_trunks:
+            return False
+        trunks = {trunk.sites for trunk in self._topology.trunks} - cut_trunks
+        trunks |= {(target, source) for source, target in trunks}
+        return (first_site, second_site) in cut_trunks or second_site not in _find_connected_sites(first_site, trunks)
+
     def is_cut_off(self, channel: int, edge: int, outages: tuple[Outage, ...]) -> bool:
         """Return whether `outages` may leave `edge` without a path from the channel's active origin.
 
@@ -184,10 +194,7 @@ class FaultTimeline:
             for trunk in self._topology.trunks
             if not unavailable_nodes.issuperset(self.site_edges[trunk.target_site])
         }.difference(*(outage.trunks for outage in outages))
-        sites = {origin_site}
-        while new_sites := {target for source, target in trunks if source in sites} - sites:
-            sites |= new_sites
-        return sites
+        return _find_connected_sites(origin_site, trunks)
 
     def _resolve_fault(self, fault: AppliedFault) -> Outage:
         nodes = frozenset(self._history.node_indexes[name] for name in fault.nodes)
@@ -237,3 +244,10 @@ class FaultTimeline:
         events = self._history.events.get(process, [])
         times_s = (event.time_s for event in events if event.event == "process_started")
         return next((time_s for time_s in times_s if time_s > fault.start_time_s), 0.0)
+
+
+def _find_connected_sites(first_site: int, trunks: set[tuple[int, int]]) -> set[int]:
+    sites = {first_site}
+    while new_sites := {target for source, target in trunks if source in sites} - sites:
+        sites |= new_sites
+    return sites
