@@ -20,4 +20,6 @@ If the confirmed epoch is newer, the request is evaluated again instead of getti
 signature and storage. The flag also binds a node whose clock is behind, and is omitted when unset, so earlier files and signatures are unchanged.
 
 **Costs.** A 401 or 404 takes a round trip to the leader and one to its majority. In a planner outage a wrong token gets 503 after 1 s.
-Planners and frontends still check the `admin` token by their own copy; the CLI asks every planner and uses the leader.
+
+**Planners and frontends** use the same read. Without it, an isolated follower, former leader or frontend answered 20 of 20 requests with a new `admin`
+token with 401, and so did a planner of a working cluster once, directly after a rotation.

@@ -6,7 +6,7 @@ from collections.abc import AsyncIterator
 from contextlib import asynccontextmanager
 from dataclasses import dataclass
 
-from relaytree.model.control_messages import Confirmation
+from relaytree.model.confirmation_messages import Confirmation
 from relaytree.model.node_plan import Directory, NodePlan, NodeUpdate, encode_directory
 from relaytree.model.origin_assignment import EPOCH_SHIFT
 from relaytree.model.rate_requests import Purpose

@@ -137,6 +137,17 @@ class Mismatch(_Message, frozen=True):
     saved_epoch: Epoch
 
 
+class ReadRequest(_Message, frozen=True):
+    """Asks for an epoch that includes every epoch saved before this message. Only a leader's service answers."""
+
+    request_id: int
+
+
+class ReadReply(_Message, frozen=True):
+    request_id: int
+    epoch: Epoch
+
+
 Message = (
     Probe
     | ProbeReply
@@ -152,6 +163,7 @@ Message = (
     | Acknowledgement
     | Mismatch
 )
+ServiceMessage = Message | ReadRequest | ReadReply
 
 
 class Write(msgspec.Struct, frozen=True):

@@ -15,7 +15,17 @@ import structlog
 
 from relaytree.consensus.arrival_time import load_arrival_time_s, store_arrival_time
 from relaytree.consensus.log import Entry, EpochRecord, Log, create_initial_snapshot
-from relaytree.consensus.protocol import EMPTY_BALLOT, Ballot, Heartbeat, Message, Probe, ProbeReply, Write
+from relaytree.consensus.protocol import (
+    EMPTY_BALLOT,
+    Ballot,
+    Heartbeat,
+    Probe,
+    ProbeReply,
+    ReadReply,
+    ReadRequest,
+    ServiceMessage,
+    Write,
+)
 from relaytree.consensus.replica import Replica
 from relaytree.consensus.state import DurableState
 from relaytree.consensus.storage import DamagedStorageError, Storage
@@ -23,10 +33,12 @@ from relaytree.consensus.timing import COMPACTION_DELAY_S, QUORUM_TIMEOUT_S, TIC
 from relaytree.consensus.transport import PROTOCOL, Transport
 from relaytree.consensus.witness_file import MAX_WITNESS_LAG, WITNESS_INTERVAL_S, WitnessFile
 from relaytree.consensus.witnesses import Witnesses
+from relaytree.model.confirmation_messages import Confirmation, ConfirmationRequest
 from relaytree.model.credentials import Credential
 from relaytree.model.errors import InputError, unwrap_expected_errors
 from relaytree.model.lost_epochs import EpochLoss
 from relaytree.runtime.config import ProcessOptions, get_process_directory, load_config
+from relaytree.runtime.confirmations import EpochConfirmations
 from relaytree.runtime.logs import EventLog
 from relaytree.runtime.messages import Handler, MessageProtocol
 
@@ -106,6 +118,10 @@ class ReplicaService:
         self._recovered_epoch: int | None = None  # The log's last epoch when this incarnation's recovery ended.
         self._leadership: tuple[Replica, int] | None = None  # What the application was told; see `_get_leadership`.
         self._next_read: asyncio.Task[int | None] | None = None
+        self._read_request_ids: dict[int, int] = {}  # The latest unanswered one, by replica.
+        self._has_read_requests = asyncio.Event()
+        self.confirmations = EpochConfirmations(lambda: self._applied.epoch)
+        self.confirmations.send_request = self._request_read
         self._has_recovered = self._is_compacting = False
         self._checked_epoch = 0  # The last epoch at which the need for a snapshot was checked.
         self._last_hash = ""  # Of the log's end, which this process received at the monotonic `_last_entry_time_s`.
@@ -136,6 +152,7 @@ class ReplicaService:
                     tasks.create_task(self._run_ticks())
                     tasks.create_task(self._run_incarnations())
                     tasks.create_task(self._deliver_epochs(tasks))
+                    tasks.create_task(self._answer_read_requests())
                     tasks.create_task(self._store_highest_epochs())
         finally:
             self._replica = None
@@ -225,6 +242,21 @@ class ReplicaService:
         replica = self._replica
         return (replica, replica.resignation_count) if replica and replica.leader_index == self._index else None
 
+    def _request_read(self, request: ConfirmationRequest) -> None:
+        for index in range(len(self._names)):
+            self._send_read_message(index, ReadRequest(request.request_id))
+
+    def _send_read_message(self, index: int, message: ReadRequest | ReadReply) -> None:
+        (self._handle_message if index == self._index else self._transport.send_message)(index, message)
+
+    async def _answer_read_requests(self) -> None:
+        while await self._has_read_requests.wait():
+            self._has_read_requests.clear()
+            request_ids, self._read_request_ids = self._read_request_ids, {}
+            if (epoch := await self.confirm_epoch()) is not None:
+                for index, request_id in request_ids.items():
+                    self._send_read_message(index, ReadReply(request_id, epoch))
+
     async def _confirm_read(self) -> int | None:
         self._next_read = None  # Later callers need a heartbeat that is sent after their call.
         leadership = self._leadership
@@ -257,10 +289,15 @@ class ReplicaService:
 
     # Network.
 
-    def _handle_message(self, peer: int, message: Message) -> None:
+    def _handle_message(self, peer: int, message: ServiceMessage) -> None:
         if isinstance(message, Probe | ProbeReply) and message.credentials:
             self.add_credentials(message.credentials)
-        if self._replica is not None:
+        if isinstance(message, ReadRequest):
+            self._read_request_ids[peer] = message.request_id
+            self._has_read_requests.set()
+        elif isinstance(message, ReadReply):
+            self.confirmations.handle_confirmation(Confirmation(message.request_id, message.epoch))
+        elif self._replica is not None:
             self._replica.handle_message(peer, message, time.monotonic())
             self._flush_output()
             if isinstance(message, Heartbeat) and message.saved_epoch == self._replica.state.log.last.epoch:
@@ -411,6 +448,7 @@ class ReplicaService:
                 await self._set_leadership(None)
             elif replica is not None and replica.saved_epoch > self._applied.epoch:
                 await self._deliver_next_epoch(replica.state.log)
+                self.confirmations.handle_epoch()
                 self._notify_change()
                 await asyncio.sleep(0)
             elif replica is not None and replica.is_leading and self._leadership is None:

@@ -17,7 +17,7 @@ from functools import partial
 import msgspec
 import structlog
 
-from relaytree.consensus.protocol import Append, InstallSnapshot, LogCopy, Message
+from relaytree.consensus.protocol import Append, InstallSnapshot, LogCopy, ServiceMessage
 from relaytree.consensus.timing import (
     CONNECT_TIMEOUT_S,
     FIRST_RETRANSMISSION_TIMEOUT_S,
@@ -40,10 +40,10 @@ from relaytree.runtime.tls import Identity, load_credentials
 MAX_MESSAGE_BYTES = 1 << 30
 MAX_QUEUED_MESSAGE_COUNT = 64
 
-PROTOCOL: MessageProtocol[Message, None] = MessageProtocol(
+PROTOCOL: MessageProtocol[ServiceMessage, None] = MessageProtocol(
     "epoch-log/3",
     frozenset({"planner"}),
-    msgspec.msgpack.Decoder(Message),
+    msgspec.msgpack.Decoder(ServiceMessage),
     msgspec.msgpack.Decoder(None),
     max_client_message_bytes=MAX_MESSAGE_BYTES,
     max_server_message_bytes=1,
@@ -58,7 +58,7 @@ class _Sender:
     def __init__(self, max_message_count: int, frontend: Endpoint | None) -> None:
         self.frontend = frontend  # None: the connection is direct.
         self.keepalive_time_s = -math.inf
-        self.messages: deque[Message] = deque(maxlen=max_message_count)
+        self.messages: deque[ServiceMessage] = deque(maxlen=max_message_count)
         self.has_messages = asyncio.Event()
         self.connection: MessageConnection[None] | None = None
 
@@ -74,7 +74,7 @@ class Transport:
         self,
         options: ProcessOptions,
         config: ClusterConfig,
-        handle_message: Callable[[int, Message], None],
+        handle_message: Callable[[int, ServiceMessage], None],
         handle_disconnection: Callable[[int], None],
         handle_reconnection: Callable[[int], None],
     ) -> None:
@@ -105,14 +105,14 @@ class Transport:
         earliest_time_s = time.monotonic() - timeout_s
         return [name for name, peer in self._peers.items() if self._get_keepalive_time_s(peer) < earliest_time_s]
 
-    def send_message(self, peer: int, message: Message) -> None:
+    def send_message(self, peer: int, message: ServiceMessage) -> None:
         sender = self._select_route(peer)[_is_transfer(message)]
         if sender.connection is None:
             return
         sender.messages.append(message)
         sender.has_messages.set()
 
-    async def handle_connection(self, connection: MessageConnection[Message]) -> None:
+    async def handle_connection(self, connection: MessageConnection[ServiceMessage]) -> None:
         if (peer := self._peers.get(connection.peer.name)) is None:
             raise MessageError(f"{connection.peer.name!r} is not one of the replicas {sorted(self._peers)}")
         connection.set_silence_timeout(SILENCE_TIMEOUT_S)
@@ -196,12 +196,12 @@ class Transport:
             connection.close()
 
 
-async def _send_keepalives(connection: MessageConnection[Message]) -> None:
+async def _send_keepalives(connection: MessageConnection[ServiceMessage]) -> None:
     while True:
         if not connection.backlog_bytes:
             connection.send(None)
         await asyncio.sleep(KEEPALIVE_INTERVAL_S)
 
 
-def _is_transfer(message: Message) -> bool:
+def _is_transfer(message: ServiceMessage) -> bool:
     return isinstance(message, Append | InstallSnapshot | LogCopy)

@@ -9,6 +9,7 @@ from typing import Annotated, NamedTuple
 
 import msgspec
 
+from relaytree.model.confirmation_messages import Confirmation, ConfirmationRequest, Counter
 from relaytree.model.credentials import Credential, SignedCredentials
 from relaytree.model.delay_histogram import DELAY_BUCKET_COUNT
 from relaytree.model.lost_epochs import EpochSkip
@@ -17,7 +18,6 @@ from relaytree.model.reports import NodeReport
 from relaytree.model.topology import MAX_NODE_COUNT
 
 NodeIndex = Annotated[int, msgspec.Meta(ge=0, lt=MAX_NODE_COUNT)]
-Counter = Annotated[int, msgspec.Meta(ge=0)]
 DelayHistogram = Annotated[
     list[Annotated[int, msgspec.Meta(ge=0, lt=1 << 48)]], msgspec.Meta(max_length=DELAY_BUCKET_COUNT)
 ]
@@ -96,17 +96,6 @@ class ProbeResult(_Message):
     probe_id: Counter
     outcome: ProbeOutcome
     is_refused: bool = False  # With `FAILURE`: the peer's host refused or closed the connection.
-
-
-class ConfirmationRequest(_Message):
-    """Asks for an epoch that includes every epoch saved before this message. Without a leader it gets no answer."""
-
-    request_id: Counter
-
-
-class Confirmation(_Message):
-    request_id: Counter
-    epoch: Counter
 
 
 class ConfirmationBatch(_Message):

@@ -14,7 +14,6 @@ from relaytree import __version__
 from relaytree.model.delay_histogram import DELAY_BUCKET_BOUNDS_MS, DELAY_BUCKET_COUNT
 from relaytree.model.refusal import Refusal
 from relaytree.model.reports import NodeReport
-from relaytree.node.control.confirmations import EpochConfirmations
 from relaytree.node.final_answers import check_missed_revocation, confirm_error
 from relaytree.node.ingest.publishing import PublishingService
 from relaytree.node.interface import DataPlane
@@ -25,6 +24,7 @@ from relaytree.node.viewers.subscriptions import SubscriptionService
 from relaytree.node.workers.pool import WorkerPool
 from relaytree.runtime.authorization import Authorizer, Permission
 from relaytree.runtime.config import ClusterConfig, ProcessOptions, load_process_config
+from relaytree.runtime.confirmations import EpochConfirmations
 from relaytree.runtime.http import HttpError, HttpServer, create_json_response
 from relaytree.runtime.limits import count_available_cpus
 from relaytree.runtime.metrics import METRIC_PREFIX
@@ -37,7 +37,7 @@ class NodeApi:
         self._data_plane, self._server, self._pool = data_plane, server, pool
         self._subscriptions = subscriptions = SubscriptionService(data_plane, pool)
         self.redirect_notices = subscriptions.redirect_notices
-        self.confirmations = EpochConfirmations(data_plane.plan)
+        self.confirmations = EpochConfirmations(lambda: data_plane.plan.epoch)
         server.confirm_error = partial(confirm_error, data_plane.plan, self.confirmations)
         check_token = partial(check_missed_revocation, self.confirmations, server.was_token_revoked)
         self._publishing = publishing = PublishingService(data_plane, check_token)

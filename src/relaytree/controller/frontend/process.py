@@ -64,6 +64,7 @@ async def serve_frontend(options: ProcessOptions) -> None:
     frontend.is_signed_by_planner = CredentialVerifier(options.config_directory).is_signed_by_planner
     authorizer = Authorizer(config.token_roles, lambda: frontend.credentials)
     http_server = HttpServer(authorizer, get_unready_reason)
+    http_server.confirm_error = partial(frontend.confirmations.confirm_token_error, options.name)
     http_server.add_status_route(get_status, {"role": "frontend", "epoch": None, "epoch_hash": None})
     _add_metrics(http_server.metrics, frontend)
     async with AsyncExitStack() as stack:

@@ -15,13 +15,12 @@ from relaytree.controller.frontend.distributor import Distributor, NodeSession
 from relaytree.controller.frontend.planner_link import PlannerLink
 from relaytree.controller.planner.report_table import ReportTable, find_report_error, restrict_report
 from relaytree.controller.timing import BATCH_DELAY_S, DISCONNECTION_TIMEOUT_S, PING_TIMEOUT_S, TICK_INTERVAL_S
+from relaytree.model.confirmation_messages import Confirmation, ConfirmationRequest
 from relaytree.model.control_messages import (
     MAX_RECEIPT_COUNT,
     NODE_SILENCE_TIMEOUT_S,
     Acknowledgement,
-    Confirmation,
     ConfirmationBatch,
-    ConfirmationRequest,
     DelayReport,
     EntryChunk,
     EpochReceipt,
@@ -42,9 +41,11 @@ from relaytree.model.delay_histogram import add_histograms
 from relaytree.model.lost_epochs import EpochSkip
 from relaytree.model.plan_delta import PlanDelta, PlanDeltaError
 from relaytree.runtime.config import Endpoint
+from relaytree.runtime.confirmations import EpochConfirmations
 from relaytree.runtime.messages import HANDSHAKE_TIMEOUT_S, MessageConnection, MessageError, encode_message
 
 ConnectPlanner = Callable[[Endpoint, float], Awaitable[MessageConnection[PlannerMessage]]]
+_OWN_REQUESTER_NAME = ""  # In a `ConfirmationBatch`. No node has this name.
 
 _logger = structlog.get_logger()
 
@@ -61,6 +62,8 @@ class _ForwardedProbe:
 class Frontend:
     def __init__(self, planners: list[Endpoint], connect_planner: ConnectPlanner) -> None:
         self.distributor = Distributor()
+        self.confirmations = EpochConfirmations(self.get_epoch)
+        self.confirmations.send_request = partial(self._request_confirmation, _OWN_REQUESTER_NAME)
         self.has_leader = self._is_cut_off = False
         self._encoded_acknowledgement = encode_message(Acknowledgement(has_leader=False))
         self.credentials: tuple[Credential, ...] | None = None  # The latest that were saved; None without an epoch.
@@ -182,9 +185,7 @@ class Frontend:
         elif isinstance(message, ProbeResult):
             self._handle_probe_result(session, message)
         elif isinstance(message, ConfirmationRequest):
-            for link in self.links:
-                link.pending.confirmation_requests[session.connection.peer.name] = message.request_id
-            self._schedule_flush()
+            self._request_confirmation(session.connection.peer.name, message)
         elif isinstance(message, DelayReport):
             for link in self.links:
                 link.pending.delay_frame_counts = add_histograms(link.pending.delay_frame_counts, message.frame_counts)
@@ -253,6 +254,7 @@ class Frontend:
             self.distributor.signed_credentials = signed
             credentials = merge_credentials(credentials, signed.credentials)
         self.credentials = merge_credentials(credentials, self._get_latest_credentials())
+        self.confirmations.handle_epoch()
         self.distributor.skip = last_chunk.skip or EpochSkip()
         if delta.is_snapshot and (builder := self.distributor.builder) is not None:
             for name, session in list(self._sessions.items()):
@@ -277,9 +279,16 @@ class Frontend:
             else:
                 self._forward_probe(session, probe, link)
 
+    def _request_confirmation(self, requester_name: str, request: ConfirmationRequest) -> None:
+        for link in self.links:
+            link.pending.confirmation_requests[requester_name] = request.request_id
+        self._schedule_flush()
+
     def _forward_confirmations(self, batch: ConfirmationBatch) -> None:
         for name, request_id in batch.request_ids.items():
-            if (session := self._sessions.get(name)) is not None and session.node is not None:
+            if name == _OWN_REQUESTER_NAME:
+                self.confirmations.handle_confirmation(Confirmation(request_id, batch.epoch))
+            elif (session := self._sessions.get(name)) is not None and session.node is not None:
                 session.connection.send(Confirmation(request_id, batch.epoch))
                 self.distributor.schedule_updates([session])
 

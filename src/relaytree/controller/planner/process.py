@@ -3,6 +3,7 @@
 import asyncio
 import dataclasses
 from contextlib import AsyncExitStack
+from functools import partial
 from pathlib import Path
 
 import msgspec
@@ -72,6 +73,7 @@ async def serve_planner(
             config.token_roles, lambda: replica.planning.credentials if service.has_recovered() else None
         )
         http_server = HttpServer(authorizer, lambda: _get_unready_reason(replica, service))
+        http_server.confirm_error = partial(service.confirmations.confirm_token_error, options.name)
         _add_routes(http_server, replica, service)
         health_monitor = HealthMonitor(options.name, config, replica, service, billed_log.problems)
         admin_api = AdminApi(config, settings, replica, billed_log, service, health_monitor)

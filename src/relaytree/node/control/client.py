@@ -11,10 +11,9 @@ from typing import Protocol
 
 import msgspec
 
+from relaytree.model.confirmation_messages import Confirmation, ConfirmationRequest
 from relaytree.model.control_messages import (
     REPORT_INTERVAL_S,
-    Confirmation,
-    ConfirmationRequest,
     DelayReport,
     Heartbeat,
     MessageToNode,
@@ -29,12 +28,12 @@ from relaytree.model.credentials import SignedCredentials, has_later_rotation
 from relaytree.model.neighbors import Neighbor
 from relaytree.model.node_plan import NodePlan, NodeUpdate, StaleIndexes, decompress_update
 from relaytree.model.reports import NodeReport
-from relaytree.node.control.confirmations import EpochConfirmations
 from relaytree.node.control.peers import PeerService, TunnelRequest
 from relaytree.node.control.sessions import RESPONSE_CHECK_INTERVAL_S, Connect, Route, Session, SessionPool
 from relaytree.node.control.tunnels import Tunnels
 from relaytree.node.timing import PARENT_TIMEOUT_S
 from relaytree.runtime.config import ClusterConfig, Endpoint, ProcessOptions, load_current_endpoint, load_process_config
+from relaytree.runtime.confirmations import EpochConfirmations
 from relaytree.runtime.control_protocols import NODE_PROTOCOL
 from relaytree.runtime.messages import MessageConnection, MessageError, connect, encode_message
 from relaytree.runtime.tls import Credentials, Identity, load_credentials
@@ -129,7 +128,7 @@ class ControlClient:
         self._pool = SessionPool(node.plan.name, site, frontends, connect_frontend, self, open_tunnel)
         self.has_responsive_leader = self._pool.has_responsive_leader
         self.complete_report: Callable[[NodeReport], None] = lambda _report: None
-        self.confirmations = EpochConfirmations(node.plan)
+        self.confirmations = EpochConfirmations(lambda: node.plan.epoch)
         self._loop = asyncio.get_running_loop()
         self._tasks = asyncio.TaskGroup()
         self._start_epoch = 0

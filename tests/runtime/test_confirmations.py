@@ -1,8 +1,8 @@
 import asyncio
 
-from relaytree.model.control_messages import Confirmation
+from relaytree.model.confirmation_messages import Confirmation
 from relaytree.model.node_plan import NodePlan
-from relaytree.node.control.confirmations import EpochConfirmations
+from relaytree.runtime.confirmations import EpochConfirmations
 
 
 async def test_waits_share_one_later_request_and_end_when_its_epoch_is_adopted():
@@ -11,7 +11,7 @@ async def test_waits_share_one_later_request_and_end_when_its_epoch_is_adopted()
         return [wait.done() for wait in waits]
 
     plan, requests = NodePlan("edge"), []
-    confirmations, plan.epoch = EpochConfirmations(plan), 5
+    confirmations, plan.epoch = EpochConfirmations(lambda: plan.epoch), 5
     confirmations.send_request = requests.append
     waits = [asyncio.create_task(confirmations.wait_until_current()) for _ in range(3)]
     assert await list_finished_waits() == [False] * 3 and len(requests) == 1
