@@ -22,8 +22,8 @@ from relaytree.model.plan import create_empty_plan
 from relaytree.model.scenario import DEMAND_DTYPE, Scenario
 from relaytree.planning.engine import PlanningEngine, compile_kernels
 from relaytree.planning.settings import PlannerSettings
+from relaytree.testbed.bill_model.simulator import SimulationSettings, Simulator
 from relaytree.testbed.builtin_scenarios import SCENARIO_PARAMETERS, generate_scenario
-from relaytree.testbed.simulation.simulator import SimulationSettings, Simulator
 
 DURATION_S = 150
 OUTAGE_START_S = 45.0  # During the flash crowd of the generated workloads.

@@ -8,7 +8,7 @@ Run from the repository root: `python -m benchmarks.forwarding_failures`.
 import msgspec
 
 from relaytree.model.topology import Channel
-from relaytree.node.links import incoming as incoming_links
+from relaytree.node.core.connections import incoming as incoming_links
 from tests.support.forwarding.overlay import Overlay, compute_limit_kbps
 
 CHANNEL = Channel("channel", 0, bitrate_kbps=2000, fps=30, keyframe_interval_s=2, keyframe_ratio=6)

@@ -13,10 +13,10 @@ from relaytree.model.reports import NodeReport
 from relaytree.model.scenario import Scenario
 from relaytree.planning.bill import compute_bill
 from relaytree.planning.engine import PlanningEngine
+from relaytree.testbed.bill_model.network import Network
+from relaytree.testbed.bill_model.origins import Origins
+from relaytree.testbed.bill_model.snapshot import compute_first_plan
 from relaytree.testbed.builtin_scenarios import load_scenario
-from relaytree.testbed.simulation.network import Network
-from relaytree.testbed.simulation.origins import Origins
-from relaytree.testbed.simulation.snapshot import compute_first_plan
 from relaytree.testbed.video.settings import DEFAULT_STREAM_AGE_S, VideoSettings
 
 SAMPLE_TIMES_S, EPOCH_DURATION_S = (2.0, 9.0), 0.01

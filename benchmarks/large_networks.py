@@ -10,7 +10,7 @@ import typer
 from relaytree.model.scenario import DEMAND_DTYPE, Scenario
 from relaytree.model.topology import Channel, Node, Site, Topology, Trunk
 from relaytree.planning.engine import compile_kernels
-from relaytree.testbed.simulation.simulator import SimulationSettings, simulate_scenario
+from relaytree.testbed.bill_model.simulator import SimulationSettings, simulate_scenario
 from relaytree.testbed.video.settings import VideoKind, VideoSettings
 
 # Each origin site feeds a chain of sites with these numbers of edges. The first sites of the chains form a ring.

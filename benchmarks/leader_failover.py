@@ -19,7 +19,7 @@ import uvloop
 from benchmarks.control_plane import START_TIMEOUT_S, ControlPlane, print_progress
 from relaytree.controller.clock import StallAwareClock
 from relaytree.controller.frontend.planner_link import PlannerLink
-from relaytree.controller.planner.report_table import ReportTable
+from relaytree.controller.report_table import ReportTable
 from relaytree.controller.timing import TICK_INTERVAL_S
 from relaytree.model.control_messages import REPORT_INTERVAL_S, ProbeBatch, ProbeOutcome, ProbeResult, SequencedReport
 from relaytree.model.plan_delta import PlanDelta

@@ -10,8 +10,8 @@ from numba import njit
 from numpy.typing import NDArray
 
 from relaytree.model import sizing
+from relaytree.testbed.bill_model.origins import Origins
 from relaytree.testbed.builtin_scenarios import load_scenario
-from relaytree.testbed.simulation.origins import Origins
 from relaytree.testbed.video.settings import DEFAULT_STREAM_AGE_S, VideoKind, VideoSettings
 
 CHANNEL_COUNTS, POOL_SIZE = (1, 2, 4, 8, 16, 32, 64, 128), 900

@@ -12,12 +12,12 @@ import typer
 
 from relaytree.planning.engine import PlanningEngine
 from relaytree.planning.settings import SHARED_HOST_HOP_MARGIN_MS, PlannerSettings
+from relaytree.testbed.bill_model.simulator import SimulationSettings, simulate_scenario
 from relaytree.testbed.checker.observations import Observations
 from relaytree.testbed.checker.promises.delay import select_delay_samples
 from relaytree.testbed.checker.streams import read_pairs
 from relaytree.testbed.history.run import read_run_history
 from relaytree.testbed.report import REPORT_FILE_NAME, Report
-from relaytree.testbed.simulation.simulator import SimulationSettings, simulate_scenario
 
 
 def main(run_directory: Path) -> None:

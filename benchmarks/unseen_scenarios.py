@@ -20,11 +20,11 @@ from relaytree.model.scenario import Scenario
 from relaytree.model.scenario_files import write_scenario
 from relaytree.model.topology import Trunk
 from relaytree.planning.engine import PlanningEngine, compile_kernels
+from relaytree.testbed.bill_model.simulator import SimulationSettings, Simulator
 from relaytree.testbed.builtin_scenarios import ScenarioParameters, generate_scenario
 from relaytree.testbed.scenarios.demand import generate_demand
 from relaytree.testbed.scenarios.locations import Location
 from relaytree.testbed.scenarios.network import generate_topology
-from relaytree.testbed.simulation.simulator import SimulationSettings, Simulator
 
 VARIANTS: dict[str, dict[str, Any]] = {
     "other-seed": {},

@@ -18,9 +18,9 @@ import typer
 from benchmarks.unseen_scenarios import create_scenario
 from relaytree.model.scenario import Scenario
 from relaytree.planning.engine import compile_kernels
+from relaytree.testbed.bill_model.report import SimulationReport
+from relaytree.testbed.bill_model.simulator import SimulationSettings, simulate_scenario
 from relaytree.testbed.builtin_scenarios import SCENARIO_PARAMETERS, ScenarioParameters, generate_scenario
-from relaytree.testbed.simulation.report import SimulationReport
-from relaytree.testbed.simulation.simulator import SimulationSettings, simulate_scenario
 from relaytree.testbed.video.settings import VideoKind, VideoSettings
 
 VBR_TRACES, MIXED_TRACES = "frames/*", "frames*/*"

@@ -33,8 +33,9 @@ from relaytree.model.node_plan import (
 )
 from relaytree.model.sizing import compute_channel_load, compute_declared_descriptor, compute_required_kbps
 from relaytree.model.topology import Node, Site, Topology
-from relaytree.node.links import handshake, wire
-from relaytree.node.links.handshake import Handshake, Hello
+from relaytree.node.core import wire
+from relaytree.node.core.links import handshake
+from relaytree.node.core.links.handshake import Handshake, Hello
 from relaytree.runtime import config, messages, tls
 from relaytree.runtime.control_protocols import NODE_PROTOCOL
 from relaytree.runtime.identity import create_cluster_directory, create_endpoint

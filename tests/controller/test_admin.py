@@ -16,7 +16,7 @@ from relaytree.controller.admin.ledger import MAX_INTERVAL_COUNT, MAX_MONTH_COUN
 from relaytree.controller.admin.live_demand import select_present_pairs
 from relaytree.controller.admin.topology_changes import list_differences, merge_topology
 from relaytree.controller.dashboard.view import SiteTraffic
-from relaytree.controller.planner.report_table import DemandRows
+from relaytree.controller.report_table import DemandRows
 from relaytree.model.errors import InputError
 from relaytree.model.plan import LINK_DTYPE, Plan, create_empty_plan
 from relaytree.model.plan_delta import compute_snapshot, encode_delta

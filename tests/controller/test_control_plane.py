@@ -11,7 +11,7 @@ from relaytree.controller.planner import planning_loop
 from relaytree.controller.planner.worker import WorkerState
 from relaytree.controller.planner.worker_process import WorkerProcess
 from relaytree.model.node_plan import NO_NODE
-from relaytree.planning.schedule import PACINGS, Cause
+from relaytree.planning.epoch_schedule import PACINGS, Cause
 from tests.controller.test_worker import use_cpu
 from tests.support.control_plane import START_TIMEOUT_S, ControlPlane, create_control_plane
 from tests.support.plans import create_topology

@@ -10,7 +10,7 @@ from msgspec.structs import replace
 from structlog.testing import capture_logs
 
 from relaytree.controller.admin import drains, routes
-from relaytree.controller.planner.report_table import compute_current_demand
+from relaytree.controller.report_table import compute_current_demand
 from relaytree.model.errors import OperationError
 from relaytree.model.reports import NodeReport
 from relaytree.model.topology import Node, Topology

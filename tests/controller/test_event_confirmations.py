@@ -5,7 +5,7 @@ import pytest
 from msgspec.structs import replace
 
 from relaytree.controller.admin.event_confirmations import estimate_confirmations
-from relaytree.controller.planner.report_table import DemandRows
+from relaytree.controller.report_table import DemandRows
 from relaytree.model.directives import AudienceEvent, Directives
 from relaytree.planning.settings import PlannerSettings
 from tests.support.planning import EngineDriver, create_channel, create_topology, create_trunk

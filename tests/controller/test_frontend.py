@@ -9,7 +9,7 @@ import msgspec
 import numpy as np
 import pytest
 
-from relaytree.controller.planner.report_table import ReportTable, compute_current_demand
+from relaytree.controller.report_table import ReportTable, compute_current_demand
 from relaytree.model.control_messages import (
     DelayReport,
     EntryChunk,

@@ -8,7 +8,7 @@ from msgspec.structs import replace
 
 from relaytree.controller.admin import drains
 from relaytree.controller.admin.estimates import Change, Preview, estimate_change
-from relaytree.controller.planner.report_table import DemandRows
+from relaytree.controller.report_table import DemandRows
 from relaytree.model.directives import AudienceEvent, Directives
 from relaytree.planning.settings import PlannerSettings
 from relaytree.testbed.builtin_scenarios import load_scenario

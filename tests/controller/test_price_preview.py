@@ -4,7 +4,7 @@ import numpy as np
 from msgspec.structs import replace
 
 from relaytree.controller.admin.estimates import Change, estimate_change
-from relaytree.controller.planner.report_table import DemandRows
+from relaytree.controller.report_table import DemandRows
 from relaytree.planning.settings import PlannerSettings
 from tests.support.planning import EngineDriver, create_channel, create_topology, create_trunk
 

@@ -7,7 +7,7 @@ import pytest
 from hypothesis import given, settings
 from hypothesis import strategies as st
 
-from relaytree.controller.planner.report_table import ReportTable, compute_current_demand, find_report_error
+from relaytree.controller.report_table import ReportTable, compute_current_demand, find_report_error
 from relaytree.model.control_messages import SequencedReport
 from relaytree.model.reports import NodeReport
 from relaytree.model.sizing import Descriptor

@@ -14,7 +14,7 @@ from relaytree.controller.admin.health import HealthMonitor
 from relaytree.controller.admin.problems import ProblemTable
 from relaytree.controller.dashboard.view import SiteTraffic
 from relaytree.controller.planner.replica import PlannerReplica
-from relaytree.controller.planner.report_table import DemandRows
+from relaytree.controller.report_table import DemandRows
 from relaytree.model.control_messages import FrontendState, SequencedReport
 from relaytree.model.plan import create_empty_plan
 from relaytree.model.reports import NodeReport
@@ -22,7 +22,7 @@ from relaytree.model.scenario import DEMAND_DTYPE
 from relaytree.planning.engine import PlanningEngine
 from relaytree.planning.settings import PlannerSettings
 from relaytree.runtime.logs import EventLog
-from relaytree.testbed.simulation.snapshot import compute_first_plan
+from relaytree.testbed.bill_model.snapshot import compute_first_plan
 from tests.support.planning import ORIGIN, create_topology, create_trunk
 from tests.support.waiting import wait_until
 

@@ -8,7 +8,7 @@ from msgspec.structs import replace
 
 from relaytree.controller.admin import drains
 from relaytree.controller.failure_detection.failover_trunks import MAX_DOWNSTREAM_TRUNK_COUNT, list_failover_trunks
-from relaytree.controller.planner.report_table import DemandRows
+from relaytree.controller.report_table import DemandRows
 from relaytree.model.origin_assignment import SuccessorStatus
 from relaytree.model.reports import NodeReport
 from relaytree.model.topology import Trunk

@@ -10,10 +10,10 @@ import time
 import pytest
 
 from relaytree.model.token_bucket import TokenBucket
-from relaytree.node.links.shaper import Shaper
-from relaytree.node.tls import link_worker, offload, records
-from relaytree.node.tls.link import LinkCredentials
-from relaytree.node.workers.frame_store import FrameStore
+from relaytree.node.core.links.shaper import Shaper
+from relaytree.node.io.frame_store import FrameStore
+from relaytree.node.io.tls import link_worker, offload, records
+from relaytree.node.io.tls.link import LinkCredentials
 from relaytree.runtime.tls import load_credentials
 from tests.support.replicas import create_replica_config
 from tests.support.waiting import wait_until

@@ -7,7 +7,7 @@ import pytest
 from msgspec.structs import replace
 
 from relaytree.controller.admin.billed_log import compute_channel_shares
-from relaytree.controller.planner.report_table import DemandRows
+from relaytree.controller.report_table import DemandRows
 from relaytree.model.directives import AudienceEvent, Directives
 from relaytree.model.sizing import compute_declared_descriptor
 from tests.support.planning import EngineDriver, create_channel, create_topology, create_trunk

@@ -2,7 +2,7 @@
 
 import pytest
 
-from relaytree.planning.failures.slow_links import MIN_RETENTION_S
+from relaytree.planning.availability.slow_links import MIN_RETENTION_S
 from tests.planning.test_lagging_links import count_slow_resources
 from tests.support.forwarding.small_clusters import start_cluster
 from tests.support.planning import ORIGIN, create_trunk

@@ -11,7 +11,7 @@ from relaytree.model.sizing import REPLAY_DURATION_S
 from relaytree.model.topology import Topology
 from relaytree.planning.planner import Planner
 from relaytree.planning.tables.saved_state import SavedState, decode_state
-from relaytree.testbed.simulation.network import Network
+from relaytree.testbed.bill_model.network import Network
 from tests.support.planning import LARGE_MBPS, ORIGIN, EngineDriver, create_channel, create_topology, create_trunk
 
 LIVE_EDGE, LOST_EDGES = 1, frozenset([4, 5, 6])

@@ -3,7 +3,7 @@
 import pytest
 
 from relaytree.model.reports import NodeReport
-from relaytree.planning.failures.slow_links import CONFIRMATION_TIME_S, MIN_RETENTION_S
+from relaytree.planning.availability.slow_links import CONFIRMATION_TIME_S, MIN_RETENTION_S
 from relaytree.planning.tables.saved_state import decode_state
 from tests.support.forwarding.small_clusters import start_cluster
 from tests.support.planning import EngineDriver, create_topology, create_trunk

@@ -12,8 +12,9 @@ from relaytree.model.plan import compute_parents
 from relaytree.model.plan_delta import compute_snapshot, encode_delta
 from relaytree.planning import engine, planner
 from relaytree.planning.bill import compute_bill
-from relaytree.planning.capacity import protection, reservations
+from relaytree.planning.capacity import reservations
 from relaytree.planning.jit import parallel
+from relaytree.planning.protection import failure_spare
 from relaytree.planning.routing import router, tree_editor
 from relaytree.planning.routing.congestion import CongestionResolver
 from relaytree.planning.tables import network, route_tables
@@ -41,7 +42,7 @@ def enable_groups(monkeypatch: pytest.MonkeyPatch) -> None:
 def test_plans_do_not_depend_on_thread_count(monkeypatch: pytest.MonkeyPatch) -> None:
     enable_groups(monkeypatch)
     monkeypatch.setattr(network, "_MIN_ROUTES_PER_THREAD", 1)
-    monkeypatch.setattr(protection, "_MIN_PARALLEL_BRANCH_COUNT", 1)
+    monkeypatch.setattr(failure_spare, "_MIN_PARALLEL_BRANCH_COUNT", 1)
     monkeypatch.setattr(route_tables, "_MIN_PARALLEL_CHANNEL_COUNT", 1)
     monkeypatch.setattr(reservations, "_MIN_LINKS_PER_THREAD", 1)
     snapshots = set()

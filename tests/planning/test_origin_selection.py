@@ -7,7 +7,7 @@ from relaytree.model.directives import Directives
 from relaytree.model.plan_delta import apply_delta, compute_snapshot, decode_delta, encode_delta
 from relaytree.model.reports import NodeReport
 from relaytree.model.topology import Node, Site
-from relaytree.planning.origin_switchovers import list_running_switchovers
+from relaytree.planning.origins.switchovers import list_running_switchovers
 from relaytree.planning.topology_transition import compute_target_topology
 from tests.support.planning import LARGE_MBPS, ORIGIN, EngineDriver, create_channel, create_topology, create_trunk
 

@@ -9,8 +9,8 @@ import pytest
 
 from relaytree.model.node_plan import Directory, NodeUpdate, SiteUpdate, encode_directory
 from relaytree.model.plan import Plan
+from relaytree.node.core.streams.viewer import Viewer
 from relaytree.node.timing import ADMISSION_TIMEOUT_S
-from relaytree.node.viewers.viewer import Viewer
 from relaytree.planning.settings import PlannerSettings, Protection
 from tests.support.forwarding.checks import RecordingSink
 from tests.support.forwarding.network import Process

@@ -2,8 +2,8 @@
 
 import pytest
 
+from relaytree.node.core.links.overload import OverloadState
 from relaytree.node.io.tick import ADJUSTMENT_INTERVAL_S, TickController
-from relaytree.node.recovery.overload import OverloadState
 from tests.planning.test_shortages import create_chain
 from tests.support.forwarding.checks import RECOVERY_BOUND_S
 from tests.support.forwarding.convergence import is_served

@@ -10,7 +10,7 @@ from relaytree.controller.failure_detection.detector import (
 )
 from relaytree.controller.timing import DATA_PROBE_TIMEOUT_S, SCAN_INTERVAL_S
 from relaytree.model.rate_requests import Purpose
-from relaytree.planning.schedule import MAX_VERDICT_WAIT_S, MIN_VERDICT_WAIT_INTERVAL_S, PACINGS, Cause, Schedule
+from relaytree.planning.epoch_schedule import MAX_VERDICT_WAIT_S, MIN_VERDICT_WAIT_INTERVAL_S, PACINGS, Cause, Schedule
 from tests.support.planning import ORIGIN, EngineDriver, create_topology, create_trunk
 
 

@@ -5,8 +5,8 @@ from msgspec.structs import replace
 
 from relaytree.model.plan_delta import compute_delta
 from relaytree.model.reports import NodeReport
+from relaytree.planning.availability.slow_links import CONFIRMATION_TIME_S, MIN_RETENTION_S
 from relaytree.planning.engine import PlanningEngine
-from relaytree.planning.failures.slow_links import CONFIRMATION_TIME_S, MIN_RETENTION_S
 from tests.planning.test_lagging_links import count_slow_resources
 from tests.support.planning import EngineDriver, create_topology, create_trunk
 

@@ -5,8 +5,8 @@ from msgspec.structs import replace
 
 from relaytree.model.plan import compute_parents
 from relaytree.model.reports import NodeReport
+from relaytree.planning.availability.slow_links import CONFIRMATION_TIME_S, MIN_RETENTION_S
 from relaytree.planning.bill import compute_bill
-from relaytree.planning.failures.slow_links import CONFIRMATION_TIME_S, MIN_RETENTION_S
 from relaytree.planning.settings import PlannerSettings
 from relaytree.planning.tables.saved_state import decode_state
 from tests.support.plan_validation import PlanInspector

@@ -7,8 +7,8 @@ from pathlib import Path
 
 import aiohttp
 
-from relaytree.controller.frontend.process import serve_frontend
-from relaytree.controller.planner.process import serve_planner
+from relaytree.controller.process.frontend import serve_frontend
+from relaytree.controller.process.planner import serve_planner
 from relaytree.model.node_plan import NodePlan
 from relaytree.model.topology import Topology
 from relaytree.node.control.client import run_control_connection

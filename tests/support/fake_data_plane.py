@@ -14,8 +14,8 @@ from relaytree.model.records import KEYFRAME_FLAG
 from relaytree.model.refusal import Refusal
 from relaytree.model.sizing import Descriptor
 from relaytree.model.topology import Channel, Node
+from relaytree.node.core.wire import encode_frame
 from relaytree.node.interface import RECORD_OFFSET, ChannelListener, NodeCounters, NodeStatus
-from relaytree.node.links.wire import encode_frame
 from relaytree.node.origin_clocks import OriginClocks
 from relaytree.node.requests import get_unready_reason
 from relaytree.node.server import NodeApi

@@ -7,8 +7,8 @@ import time
 
 import pytest
 
-from relaytree.testbed.cluster.layout import ADVERTISED_PORT, LISTEN_PORT, ClusterLayout, ProcessLayout
 from relaytree.testbed.cluster.provisioning import reserve_address_block
+from relaytree.testbed.cluster_layout import ADVERTISED_PORT, LISTEN_PORT, ClusterLayout, ProcessLayout
 from relaytree.testbed.emulator.network import EmulatedNetwork, NetworkFaults
 from relaytree.testbed.emulator.proxy import MAX_IN_FLIGHT_BYTES, DelayProxy
 from relaytree.testbed.emulator.rate_limits import BURST_DURATION_S, RateLimit, SharedBuckets

@@ -21,7 +21,7 @@ from relaytree.model.scenario import DEMAND_DTYPE, Scenario
 from relaytree.model.scenario_files import write_scenario
 from relaytree.model.topology import Channel, Node, Site, Topology, Trunk
 from relaytree.node.control.switchover_requests import SwitchoverRequests
-from relaytree.node.forwarding.origin_switchover import OriginSwitchovers
+from relaytree.node.core.origin.origin_switchover import OriginSwitchovers
 from relaytree.testbed.faults.targets import find_planner
 from relaytree.testbed.history.manifest import LoadSettings
 from relaytree.testbed.load.timing import sleep_until

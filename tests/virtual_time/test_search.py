@@ -11,7 +11,7 @@ import pytest
 from relaytree.model.errors import InputError
 from relaytree.model.scenario import FaultAction, OperationAction
 from relaytree.model.scenario_files import read_scenario
-from relaytree.node.links.shaper import Shaper
+from relaytree.node.core.links.shaper import Shaper
 from relaytree.testbed.checker.violations import Kind, Violation
 from relaytree.testbed.progress import Progress
 from relaytree.testbed.search.reduction import reduce_run

@@ -19,7 +19,7 @@ from relaytree.model.errors import InputError, OperationError
 from relaytree.model.refusal import Refusal
 from relaytree.runtime.config import load_config, load_tokens
 from relaytree.runtime.tls import create_http_client_context
-from relaytree.testbed.cluster.layout import StateDirectory
+from relaytree.testbed.cluster_layout import StateDirectory
 
 STATUS_TIMEOUT_S = 2.0
 LEADER_TIMEOUT_S = 5.0  # Longer than an election.

@@ -25,13 +25,13 @@ from relaytree.cli.video_options import (
 )
 from relaytree.planning.result import RESERVATION_COMPONENTS
 from relaytree.planning.settings import DEDICATED_HOST_HOP_MARGIN_MS, PlannerSettings, Protection
+from relaytree.testbed.bill_model.baselines import list_policy_names
+from relaytree.testbed.bill_model.billing import PEAK_WINDOW_S, TRUNK_STEP_MBPS
+from relaytree.testbed.bill_model.comparison import Comparison, compare_policies
+from relaytree.testbed.bill_model.simulator import SimulationSettings
 from relaytree.testbed.builtin_scenarios import load_scenario
 from relaytree.testbed.html_reports import render_comparison_report
 from relaytree.testbed.progress import Progress
-from relaytree.testbed.simulation.baselines import list_policy_names
-from relaytree.testbed.simulation.billing import PEAK_WINDOW_S, TRUNK_STEP_MBPS
-from relaytree.testbed.simulation.comparison import Comparison, compare_policies
-from relaytree.testbed.simulation.simulator import SimulationSettings
 from relaytree.testbed.video.settings import DEFAULT_STREAM_AGE_S
 
 _TABLE_WIDTH = 120

@@ -1,7 +1,7 @@
 """`relaytree frontend`."""
 
 from relaytree.cli import process_options as options
-from relaytree.controller.frontend.process import run_frontend
+from relaytree.controller.process.frontend import run_frontend
 
 
 def command(

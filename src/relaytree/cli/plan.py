@@ -18,9 +18,9 @@ from relaytree.cli.video_options import (
     create_video_settings,
 )
 from relaytree.planning.settings import DEDICATED_HOST_HOP_MARGIN_MS, PlannerSettings, Protection
+from relaytree.testbed.bill_model.snapshot import create_plan_report
 from relaytree.testbed.builtin_scenarios import load_scenario
 from relaytree.testbed.progress import Progress
-from relaytree.testbed.simulation.snapshot import create_plan_report
 from relaytree.testbed.video.settings import DEFAULT_STREAM_AGE_S
 
 

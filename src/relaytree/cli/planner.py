@@ -6,7 +6,7 @@ from typing import Annotated
 import typer
 
 from relaytree.cli import process_options as options
-from relaytree.controller.planner.start import run_planner
+from relaytree.controller.process.planner_start import run_planner
 from relaytree.planning.settings import PlannerSettings, Protection
 
 

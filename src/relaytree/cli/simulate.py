@@ -30,12 +30,12 @@ from relaytree.cli.video_options import (
 from relaytree.model.errors import OperationError
 from relaytree.planning.engine import PlanningEngine, compile_kernels
 from relaytree.planning.settings import DEDICATED_HOST_HOP_MARGIN_MS, PlannerSettings, Protection
+from relaytree.testbed.bill_model.billing import PEAK_WINDOW_S, TRUNK_STEP_MBPS
+from relaytree.testbed.bill_model.report import SimulationReport
+from relaytree.testbed.bill_model.simulator import SimulationSettings, simulate_scenario
 from relaytree.testbed.builtin_scenarios import load_scenario
 from relaytree.testbed.html_reports import render_simulation_report
 from relaytree.testbed.progress import Progress
-from relaytree.testbed.simulation.billing import PEAK_WINDOW_S, TRUNK_STEP_MBPS
-from relaytree.testbed.simulation.report import SimulationReport
-from relaytree.testbed.simulation.simulator import SimulationSettings, simulate_scenario
 from relaytree.testbed.video.settings import DEFAULT_STREAM_AGE_S
 
 _PRINTED_LINK_COUNT = 3

@@ -42,7 +42,7 @@ async def serve_node(options: ProcessOptions, event_log: EventLog) -> None:
     process_config = load_process_config(options.config_directory, options.name)
     credentials = None
     if config.data_tls:
-        from relaytree.node.tls.link import LinkCredentials
+        from relaytree.node.io.tls.link import LinkCredentials
 
         credentials = LinkCredentials(options.config_directory, options.name)
     loop, signal_received = asyncio.get_running_loop(), asyncio.Event()

@@ -17,10 +17,10 @@ from relaytree.model.reports import NodeReport
 from relaytree.node.final_answers import check_missed_revocation, confirm_error
 from relaytree.node.ingest.publishing import PublishingService
 from relaytree.node.interface import DataPlane
+from relaytree.node.output.stream_protocol import STREAM_ROUTE, StreamProtocol, StreamRequest
+from relaytree.node.output.subscriptions import SubscriptionService
 from relaytree.node.recent_failures import RecentFailures
 from relaytree.node.requests import get_drain_reason, get_unready_reason, resolve_channel
-from relaytree.node.viewers.stream_protocol import STREAM_ROUTE, StreamProtocol, StreamRequest
-from relaytree.node.viewers.subscriptions import SubscriptionService
 from relaytree.node.workers.pool import WorkerPool
 from relaytree.runtime.authorization import Authorizer, Permission
 from relaytree.runtime.config import ClusterConfig, ProcessOptions, load_process_config

@@ -21,7 +21,6 @@ from relaytree.model.reports import NodeReport
 from relaytree.model.sizing import Descriptor
 from relaytree.model.topology import Channel, Node, Site, Topology, Trunk
 from relaytree.planning.capacity.descriptor_raises import DescriptorRaises
-from relaytree.planning.capacity.heals import compute_resume_rates_kbps
 from relaytree.planning.capacity.reservations import (
     Acknowledgements,
     issue_reservations,
@@ -32,15 +31,16 @@ from relaytree.planning.capacity.temporary_rates import TemporaryRates
 from relaytree.planning.capacity.unadmitted_pairs import UnadmittedPairs
 from relaytree.planning.capacity_migration import CapacityMigration
 from relaytree.planning.demand.reported_routes import ReportedRoutes
+from relaytree.planning.epoch_schedule import Cause, Schedule, Timers
 from relaytree.planning.follower import PlanFollower
 from relaytree.planning.moves.overlaps import Moves
-from relaytree.planning.origin_failover import OriginFailover, OriginInputs
-from relaytree.planning.origin_moves import set_active_origins
+from relaytree.planning.origins.failover import OriginFailover, OriginInputs
+from relaytree.planning.origins.tree_moves import set_active_origins
 from relaytree.planning.planner import Planner
+from relaytree.planning.protection.heals import compute_resume_rates_kbps
 from relaytree.planning.result import DrainProgress, PlanResult, PlanStatistics
 from relaytree.planning.routing.refusals import create_refusals, find_unserved_pairs
 from relaytree.planning.routing.relief import Relief
-from relaytree.planning.schedule import Cause, Schedule, Timers
 from relaytree.planning.settings import PlannerSettings
 from relaytree.planning.strategy import Strategy
 from relaytree.planning.tables.route_tables import encode_routes

@@ -9,31 +9,31 @@ from relaytree.model.directives import Directives
 from relaytree.model.node_plan import NO_NODE
 from relaytree.model.plan import Plan
 from relaytree.model.topology import Topology
-from relaytree.planning.capacity.bypasses import BypassSpare
-from relaytree.planning.capacity.deputies import size_deputy_spare
-from relaytree.planning.capacity.heals import size_heal_headroom
-from relaytree.planning.capacity.joins import add_distant_arrivals, iterate_join_headroom
-from relaytree.planning.capacity.protection import iterate_protection, set_standby_queue_delay
+from relaytree.planning.availability.disconnected_pairs import DisconnectedPairs, HealDemand
+from relaytree.planning.availability.drained_resources import DrainedResources
+from relaytree.planning.availability.event_substitutes import EventSubstitutes
+from relaytree.planning.availability.heal_routes import retain_routes
+from relaytree.planning.availability.lost_origins import LostOrigins
+from relaytree.planning.availability.site_graph import SiteGraph
+from relaytree.planning.availability.slow_links import SlowLinks
+from relaytree.planning.capacity.event_capacity import EventCapacity
+from relaytree.planning.capacity.link_floors import LinkFloors
 from relaytree.planning.capacity.reservations import find_short_links, restore_reservations
 from relaytree.planning.demand.demand import Demand
-from relaytree.planning.drained_resources import DrainedResources
-from relaytree.planning.event_capacity import EventCapacity
-from relaytree.planning.event_substitutes import EventSubstitutes
-from relaytree.planning.failures.disconnected_pairs import DisconnectedPairs, HealDemand
-from relaytree.planning.failures.heal_routes import retain_routes
-from relaytree.planning.failures.join_sources import add_idle_branches, update_join_relays
-from relaytree.planning.failures.lost_origins import LostOrigins
-from relaytree.planning.failures.slow_links import SlowLinks
-from relaytree.planning.failures.standby import StandbyPlane
 from relaytree.planning.lanes.layout import LaneLayout
-from relaytree.planning.link_floors import LinkFloors
 from relaytree.planning.moves.evacuation import Evacuation
+from relaytree.planning.protection.bypasses import BypassSpare
+from relaytree.planning.protection.deputies import size_deputy_spare
+from relaytree.planning.protection.failure_spare import iterate_protection, set_standby_queue_delay
+from relaytree.planning.protection.heals import size_heal_headroom
+from relaytree.planning.protection.joins import add_distant_arrivals, iterate_join_headroom
+from relaytree.planning.protection.standby import StandbyPlane
 from relaytree.planning.routing.branches import list_branches
 from relaytree.planning.routing.congestion import CongestionResolver
 from relaytree.planning.routing.descriptors import ChannelDescriptors, select_measured_descriptors
+from relaytree.planning.routing.join_sources import add_idle_branches, update_join_relays
 from relaytree.planning.routing.reconciliation import Reconciler
 from relaytree.planning.routing.router import Router
-from relaytree.planning.routing.site_graph import SiteGraph
 from relaytree.planning.routing.tree_editor import TreeEditor
 from relaytree.planning.settings import PlannerSettings, Protection
 from relaytree.planning.strategy import Strategy

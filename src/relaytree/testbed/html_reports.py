@@ -8,11 +8,11 @@ from relaytree.pages.panels import BarChart, Figure, Figures, LineChart, Panel, 
 from relaytree.pages.rendering import render_report
 from relaytree.planning.bill import Bill
 from relaytree.planning.result import RESERVATION_COMPONENTS
+from relaytree.testbed.bill_model.billing import PEAK_WINDOW_S, TRUNK_STEP_MBPS
+from relaytree.testbed.bill_model.comparison import Comparison
+from relaytree.testbed.bill_model.report import SimulationReport
 from relaytree.testbed.report import Report
 from relaytree.testbed.report_summary import explain_gaps
-from relaytree.testbed.simulation.billing import PEAK_WINDOW_S, TRUNK_STEP_MBPS
-from relaytree.testbed.simulation.comparison import Comparison
-from relaytree.testbed.simulation.report import SimulationReport
 
 _LINK_CATEGORIES = ("origin", "trunk", "local")
 _PEAK_BILL_LABEL = f"Bill at {PEAK_WINDOW_S:.0f} s maxima"

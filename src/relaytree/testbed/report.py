@@ -14,6 +14,7 @@ from relaytree.model.json_files import write_json_file
 from relaytree.model.scenario import Scenario
 from relaytree.planning.bill import Bill, LinkPricing, create_bill
 from relaytree.planning.steiner.lower_bound import compute_average_lower_bound
+from relaytree.testbed.bill_model.metro_bound import compute_metro_lower_bound
 from relaytree.testbed.checker.observations import Observations
 from relaytree.testbed.checker.promises.delay import compute_p99
 from relaytree.testbed.checker.promises.overload import is_saturated_by_nodes, read_lag_samples
@@ -22,7 +23,6 @@ from relaytree.testbed.checker.violations import SAFETY_KINDS, Kind, Violation
 from relaytree.testbed.history.manifest import LoadSettings
 from relaytree.testbed.history.run import read_run_history
 from relaytree.testbed.served_demand import remove_refused_periods
-from relaytree.testbed.simulation.metro_bound import compute_metro_lower_bound
 from relaytree.testbed.viewer_statistics import FaultEffect, ViewerStatistics
 
 REPORT_FILE_NAME = "report.json"

@@ -8,9 +8,9 @@ from msgspec.structs import replace
 from relaytree.model.node_plan import Directory, NodeUpdate, SiteUpdate, encode_directory
 from relaytree.model.origin_assignment import OriginAssignment, Switchover
 from relaytree.model.sizing import compute_declared_descriptor
+from relaytree.node.core.wire import FRAME_HEADER
 from relaytree.node.ingest.channel_input import ChannelInput, Publisher
 from relaytree.node.ingest.stream_meter import StreamMeter
-from relaytree.node.links.wire import FRAME_HEADER
 from tests.support.fake_data_plane import CHANNEL, FakeDataPlane
 
 OWN_NODE, OTHER_NODE = 0, 5

@@ -9,9 +9,9 @@ from relaytree.model.node_plan import NodeUpdate
 from relaytree.model.origin_assignment import OriginAssignment
 from relaytree.model.records import RECORD_HEADER, RecordKind, encode_record
 from relaytree.model.sizing import compute_declared_descriptor
+from relaytree.node.core.wire import FRAME_HEADER_SIZE
 from relaytree.node.ingest.channel_input import DESCRIPTOR_RETENTION_S, ChannelInput, Publisher
 from relaytree.node.ingest.stream_meter import StreamMeter
-from relaytree.node.links.wire import FRAME_HEADER_SIZE
 from tests.support.fake_data_plane import CHANNEL, FakeDataPlane, ServedNode, serve_fake_node
 from tests.support.waiting import wait_until
 

@@ -7,10 +7,10 @@ import sys
 
 import pytest
 
-from relaytree.node.workers.frame_store import BLOCK_SIZE_BYTES, FrameStore
+from relaytree.node.io.frame_store import BLOCK_SIZE_BYTES, FrameStore
 
 STORE_AND_READ = """
-from relaytree.node.workers.frame_store import FrameStore
+from relaytree.node.io.frame_store import FrameStore
 store = FrameStore(0)
 offset = store.store_data(b"frame")
 print(mmap.mmap(store.descriptor, 0)[offset : offset + 5].decode())
@@ -42,7 +42,7 @@ def test_error_names_a_limit_that_is_too_low():
 
 
 def test_failed_mapping_leaks_no_descriptor(monkeypatch):
-    monkeypatch.setattr("relaytree.node.workers.frame_store._MAX_STORE_SIZE_BYTES", 1 << 62)
+    monkeypatch.setattr("relaytree.node.io.frame_store._MAX_STORE_SIZE_BYTES", 1 << 62)
     descriptors = set(os.listdir("/proc/self/fd"))
     with pytest.raises(OSError, match="Cannot allocate memory"):
         FrameStore(0)
@@ -51,7 +51,7 @@ def test_failed_mapping_leaks_no_descriptor(monkeypatch):
 
 def test_store_is_nearly_full_until_the_workers_answer(monkeypatch):
     monkeypatch.setattr(resource, "getrlimit", lambda _resource: (2 << 30, 2 << 30))
-    monkeypatch.setattr("relaytree.node.workers.frame_store._MAX_USED_SHARE", 0.1)
+    monkeypatch.setattr("relaytree.node.io.frame_store._MAX_USED_SHARE", 0.1)
     store, states = FrameStore(0), []
     for _ in range(5):
         store.store_data(bytes(BLOCK_SIZE_BYTES))

@@ -10,8 +10,8 @@ import aiohttp
 import pytest
 
 from relaytree.node.interface import RECORD_OFFSET
+from relaytree.node.io.frame_store import BLOCK_SIZE_BYTES, FrameStore
 from relaytree.node.workers import pool, request_queue
-from relaytree.node.workers.frame_store import BLOCK_SIZE_BYTES, FrameStore
 from relaytree.node.workers.load import WorkerLoad
 from relaytree.node.workers.request_queue import RequestQueue
 from tests.support.edges import read_frames, serve_live_edge
@@ -83,7 +83,7 @@ async def test_worker_that_hangs_during_its_start_is_replaced(one_viewer_per_wor
 async def test_resume_gets_the_same_frames_from_shared_memory_and_from_the_replay_buffer(monkeypatch) -> None:
     monkeypatch.setattr(pool, "MAX_LOCAL_LOAD", 0)
     monkeypatch.setattr(pool, "_RETAINED_REPORT_COUNT", 6)
-    monkeypatch.setattr("relaytree.node.workers.frame_store.BLOCK_SIZE_BYTES", 1 << 16)  # Blocks are reused within 1 s.
+    monkeypatch.setattr("relaytree.node.io.frame_store.BLOCK_SIZE_BYTES", 1 << 16)  # Blocks are reused within 1 s.
     async with serve_live_edge(max_worker_count=1, frame_sizes_bytes=(20_000,)) as edge:
         await read_frames(await edge.subscribe(), 90)
         last_sequence, counts = max(edge.node.data_plane.frames), (1, 10, 70)

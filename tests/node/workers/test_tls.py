@@ -9,8 +9,8 @@ import ssl
 import pytest
 from OpenSSL import SSL
 
-from relaytree.node.tls.records import RecordSealer
-from relaytree.node.tls.session import TlsSession, create_context
+from relaytree.node.io.tls.records import RecordSealer
+from relaytree.node.io.tls.session import TlsSession, create_context
 from relaytree.node.workers import pool
 from relaytree.runtime.config import HTTPS_IDENTITY_FILE, IDENTITY_FILE
 from relaytree.runtime.https_certificate import ServerCertificate
@@ -129,7 +129,7 @@ async def test_failed_handshake_sends_an_alert(process_directory):
     "cipher_suite", ["TLS_AES_128_GCM_SHA256", "TLS_AES_256_GCM_SHA384", "TLS_CHACHA20_POLY1305_SHA256"]
 )
 def test_sealer_continues_the_session_through_key_updates(process_directory, monkeypatch, cipher_suite):
-    monkeypatch.setattr("relaytree.node.tls.records.MAX_RECORDS_PER_KEY", 5)
+    monkeypatch.setattr("relaytree.node.io.tls.records.MAX_RECORDS_PER_KEY", 5)
     session = TlsSession(create_context((process_directory / IDENTITY_FILE).read_bytes()))
     context = SSL.Context(SSL.TLS_CLIENT_METHOD)  # The standard library cannot select a TLS 1.3 cipher suite.
     context.set_tls13_ciphersuites(cipher_suite.encode())

@@ -6,8 +6,8 @@ from collections.abc import Callable
 
 from relaytree.model.records import RECORD_HEADER, LatePayload
 from relaytree.model.refusal import Refusal
+from relaytree.node.core.streams.ordering import Gap
 from relaytree.node.interface import RECORD_OFFSET
-from relaytree.node.viewers.ordering import Gap
 
 DELAY_BOUND_S = 0.4
 RECOVERY_BOUND_S = 2.0

@@ -18,13 +18,13 @@ from relaytree.model.plan_delta import PlanDelta, compute_delta, compute_snapsho
 from relaytree.model.reports import NodeReport
 from relaytree.model.scenario import Scenario
 from relaytree.node.control.client import MIN_URGENT_REPORT_INTERVAL_S
+from relaytree.node.core.streams.viewer import Viewer
 from relaytree.node.interface import FrameSource
 from relaytree.node.io.tick import EXTENDED_TICK_S
-from relaytree.node.viewers.viewer import Viewer
 from relaytree.planning.engine import PlanningEngine
 from relaytree.planning.result import PlanResult
+from relaytree.testbed.bill_model.origins import Origins
 from relaytree.testbed.load.timing import RETRY_INTERVAL_S
-from relaytree.testbed.simulation.origins import Origins
 from relaytree.testbed.video.settings import VideoSettings
 from relaytree.testbed.video.streams import create_streams
 from tests.support.forwarding.checks import RecordingSink

@@ -8,8 +8,8 @@ import msgspec
 from relaytree.model.origin_assignment import EPOCH_SHIFT
 from relaytree.model.rate_requests import Purpose
 from relaytree.model.refusal import Refusal
-from relaytree.node.links import wire
-from relaytree.node.links.wire import LinkProtocolError
+from relaytree.node.core import wire
+from relaytree.node.core.wire import LinkProtocolError
 from tests.support.forwarding.overlay import DEFAULT_CHANNEL, Overlay
 from tests.support.forwarding.sockets import RecordingListener
 

@@ -8,11 +8,11 @@ from collections import defaultdict, deque
 from collections.abc import Callable, Sequence
 from functools import partial
 
-from relaytree.node.forwarding.core import ForwardingCore
-from relaytree.node.links.handshake import CHALLENGE_SIZE
-from relaytree.node.links.shaper import Buffer
-from relaytree.node.links.wire import LinkProtocolError
-from relaytree.node.viewers.feed import ChannelFeed
+from relaytree.node.core.forwarding_core import ForwardingCore
+from relaytree.node.core.links.handshake import CHALLENGE_SIZE
+from relaytree.node.core.links.shaper import Buffer
+from relaytree.node.core.streams.feed import ChannelFeed
+from relaytree.node.core.wire import LinkProtocolError
 from tests.support.forwarding.bottleneck import SEGMENT_SIZE_BYTES, Bottleneck
 from tests.support.forwarding.checks import ByteAuditor, LoopChecker
 

@@ -11,7 +11,7 @@ from functools import partial
 from typing import NamedTuple
 
 from relaytree.model.topology import Channel
-from relaytree.node.forwarding.origin import EPOCH_SHIFT
+from relaytree.node.core.origin.origin import EPOCH_SHIFT
 from tests.support.forwarding.checks import DELAY_BOUND_S, RECOVERY_BOUND_S, RecordingSink, require
 from tests.support.forwarding.network import Process
 from tests.support.forwarding.overlay import Overlay, Parents, compute_limit_kbps, draw_tree

@@ -22,8 +22,8 @@ from relaytree.model.node_plan import (
 )
 from relaytree.model.sizing import Descriptor, compute_channel_load, compute_declared_descriptor
 from relaytree.model.topology import Channel, Node
+from relaytree.node.core.streams.viewer import Viewer
 from relaytree.node.interface import FrameSource
-from relaytree.node.viewers.viewer import Viewer
 from tests.support.forwarding.checks import RecordingSink, require
 from tests.support.forwarding.network import Network, Process
 

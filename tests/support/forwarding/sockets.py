@@ -5,8 +5,8 @@ from pathlib import Path
 from relaytree.model.node_plan import Link, OriginStart
 from relaytree.model.refusal import Refusal
 from relaytree.model.topology import Channel
+from relaytree.node.io.tls.link import LinkCredentials
 from relaytree.node.io.transport import NetworkNode
-from relaytree.node.tls.link import LinkCredentials
 from relaytree.runtime.config import ProcessOptions
 from relaytree.runtime.logs import EventLog
 from tests.support.forwarding.overlay import Parents, create_directory, create_update, get_route_links

@@ -21,7 +21,7 @@ from relaytree.controller.admin.ledger import Charge, Correction, Ledger
 from relaytree.controller.admin.live_demand import get_live_demand
 from relaytree.controller.admin.problems import ProblemTable
 from relaytree.controller.planner.replica import PlannerReplica
-from relaytree.controller.planner.report_table import DemandRows
+from relaytree.controller.report_table import DemandRows
 from relaytree.controller.timing import FRONTEND_SILENCE_TIMEOUT_S
 from relaytree.model.directives import EVENT_LEAD_TIME_S
 from relaytree.model.errors import InputError

@@ -7,7 +7,7 @@ import msgspec
 import numpy as np
 
 from relaytree.controller.admin import names
-from relaytree.controller.planner.report_table import DemandRows
+from relaytree.controller.report_table import DemandRows
 from relaytree.model.directives import Directives
 from relaytree.model.errors import InputError
 from relaytree.model.plan import Plan, find_refused_pairs

@@ -12,9 +12,9 @@ import msgspec
 import numpy as np
 
 from relaytree.controller.admin.topology_changes import merge_topology
-from relaytree.controller.planner.report_table import DemandRows
 from relaytree.controller.planner.worker import WorkerState
 from relaytree.controller.planner.worker_process import start_worker
+from relaytree.controller.report_table import DemandRows
 from relaytree.model.directives import AudienceEvent, Directives
 from relaytree.model.plan import Plan, Table, compute_pair_keys, compute_table_keys
 from relaytree.model.plan_delta import select_rows

@@ -7,7 +7,7 @@ from msgspec.structs import replace
 
 from relaytree.controller.admin.estimates import Change, RefusedEventEdge, estimate_refusals_after_change
 from relaytree.controller.admin.events import create_running_event, list_confirmed_parts
-from relaytree.controller.planner.report_table import DemandRows
+from relaytree.controller.report_table import DemandRows
 from relaytree.model.directives import AudienceEvent, Directives
 from relaytree.model.plan import Plan
 from relaytree.model.refusal import Refusal, describe_refusal

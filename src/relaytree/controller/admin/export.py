@@ -6,7 +6,7 @@ from pathlib import Path
 
 import numpy as np
 
-from relaytree.controller.planner.report_table import DemandRows
+from relaytree.controller.report_table import DemandRows
 from relaytree.model.scenario import DEMAND_DTYPE, Scenario
 from relaytree.model.scenario_files import write_scenario
 from relaytree.model.topology import Topology

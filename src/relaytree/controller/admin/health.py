@@ -24,7 +24,7 @@ from relaytree.controller.admin.problem_checks import (
 )
 from relaytree.controller.admin.problems import Finding, Health, ProblemKind, ProblemTable
 from relaytree.controller.planner.replica import PlannerReplica
-from relaytree.controller.planner.report_table import compute_current_demand
+from relaytree.controller.report_table import compute_current_demand
 from relaytree.model.control_messages import REPORT_INTERVAL_S
 from relaytree.model.delay_histogram import compute_percentile_ms
 from relaytree.model.plan import Plan, compute_pair_keys, find_refused_pairs

@@ -5,7 +5,7 @@ import asyncio
 import numpy as np
 
 from relaytree.controller.planner.replica import PlannerReplica
-from relaytree.controller.planner.report_table import DemandRows
+from relaytree.controller.report_table import DemandRows
 from relaytree.model.topology import Topology
 
 

@@ -32,8 +32,8 @@ from relaytree.controller.admin.health import HealthMonitor
 from relaytree.controller.admin.live_demand import get_live_demand
 from relaytree.controller.planner.credential_file import CredentialFile
 from relaytree.controller.planner.replica import PlannerReplica
-from relaytree.controller.planner.report_table import DemandRows
 from relaytree.controller.planner.worker import WorkerState
+from relaytree.controller.report_table import DemandRows
 from relaytree.model.credentials import Credential, CredentialKind
 from relaytree.model.directives import AudienceEvent, Directives
 from relaytree.model.errors import InputError, OperationError

@@ -19,9 +19,9 @@ from relaytree.controller.admin.names import find_channel, find_edge, list_edges
 from relaytree.controller.dashboard import view
 from relaytree.controller.dashboard.history import History
 from relaytree.controller.planner.replica import RECOVERING_MESSAGE, PlannerReplica
-from relaytree.controller.planner.report_table import DemandRows
 from relaytree.controller.planner.worker import WorkerState
 from relaytree.controller.planner.worker_process import WorkerError, start_worker
+from relaytree.controller.report_table import DemandRows
 from relaytree.model.errors import InputError
 from relaytree.model.plan import Plan
 from relaytree.model.topology import Topology

@@ -9,7 +9,7 @@ from numpy.typing import NDArray
 from relaytree.controller.admin.explanation import Explanation
 from relaytree.controller.admin.problems import Health, ProblemKind, split_problems
 from relaytree.controller.dashboard.history import History
-from relaytree.controller.planner.report_table import DemandRows
+from relaytree.controller.report_table import DemandRows
 from relaytree.model.node_plan import NO_NODE, PRIMARY_SOURCE
 from relaytree.model.plan import Plan
 from relaytree.model.refusal import describe_refusal

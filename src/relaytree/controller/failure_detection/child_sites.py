@@ -4,7 +4,7 @@ from collections.abc import Mapping
 
 import numpy as np
 
-from relaytree.controller.planner.report_table import compute_current_demand
+from relaytree.controller.report_table import compute_current_demand
 from relaytree.model.control_messages import SequencedReport
 from relaytree.model.plan import Plan, compute_parents, select_used_parents
 

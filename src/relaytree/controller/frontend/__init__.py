@@ -1,1 +1,1 @@
-"""The frontend process, which connects nodes to the planner replicas."""
+"""The frontend, which connects nodes to the planner replicas."""

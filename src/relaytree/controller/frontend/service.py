@@ -13,7 +13,7 @@ import structlog
 from relaytree.controller.clock import StallAwareClock
 from relaytree.controller.frontend.distributor import Distributor, NodeSession
 from relaytree.controller.frontend.planner_link import PlannerLink
-from relaytree.controller.planner.report_table import ReportTable, find_report_error, restrict_report
+from relaytree.controller.report_table import ReportTable, find_report_error, restrict_report
 from relaytree.controller.timing import BATCH_DELAY_S, DISCONNECTION_TIMEOUT_S, PING_TIMEOUT_S, TICK_INTERVAL_S
 from relaytree.model.confirmation_messages import Confirmation, ConfirmationRequest
 from relaytree.model.control_messages import (

@@ -1,1 +1,1 @@
-"""The planner replica process and its planning worker."""
+"""A planner replica and its planning worker."""

@@ -9,10 +9,10 @@ from typing import Protocol, TypeVar
 import msgspec
 import structlog
 
-from relaytree.controller.planner.report_table import ReportList, ReportTable, remove_stale_publishers, restrict_report
 from relaytree.controller.planner.saved_epochs import SavedEpochs
 from relaytree.controller.planner.worker import PlanningInputs, WorkerState
 from relaytree.controller.planner.worker_process import WorkerError, WorkerProcess, start_worker
+from relaytree.controller.report_table import ReportList, ReportTable, remove_stale_publishers, restrict_report
 from relaytree.controller.timing import (
     BATCH_DELAY_S,
     TICK_INTERVAL_S,

@@ -18,8 +18,8 @@ from relaytree.controller.failure_detection.detector import FailureDetector
 from relaytree.controller.failure_detection.probe_router import ProbeRouter
 from relaytree.controller.planner.frontend_peer import FrontendPeer
 from relaytree.controller.planner.planning_loop import EpochLog, PlanningLoop
-from relaytree.controller.planner.report_table import DemandRows, compute_current_demand
 from relaytree.controller.planner.saved_epochs import SavedEntry, SavedEpochs
+from relaytree.controller.report_table import DemandRows, compute_current_demand
 from relaytree.controller.timing import MIN_LEADER_SILENCE_S, TICK_INTERVAL_S
 from relaytree.model.control_messages import (
     MAX_RECEIPT_COUNT,

@@ -21,7 +21,7 @@ import msgspec
 import numpy as np
 
 from relaytree.controller.lifecycle import reduce_garbage_collection
-from relaytree.controller.planner.report_table import collect_demand
+from relaytree.controller.report_table import collect_demand
 from relaytree.model.control_messages import SequencedReport
 from relaytree.model.credentials import Credential
 from relaytree.model.directives import Directives

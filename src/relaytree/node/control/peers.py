@@ -12,8 +12,8 @@ from typing import Any, TypeVar
 
 import msgspec
 
-from relaytree.node.links.handshake import NONCE_SIZE, PROOF_SIZE, Handshake, Hello
-from relaytree.node.links.wire import LinkProtocolError
+from relaytree.node.core.links.handshake import NONCE_SIZE, PROOF_SIZE, Handshake, Hello
+from relaytree.node.core.wire import LinkProtocolError
 from relaytree.node.timing import CHILD_TIMEOUT_S
 from relaytree.runtime.messages import MessageError, encode_message, read_message
 from relaytree.runtime.streams import Streams, open_streams

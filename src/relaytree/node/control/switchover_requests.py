@@ -11,7 +11,7 @@ import msgspec
 from relaytree.model.node_plan import NodePlan
 from relaytree.model.origin_assignment import FinalSequence
 from relaytree.node.control.peers import MAX_BATCH_COUNT, PeerConnection, PeerService, SwitchoverRequest
-from relaytree.node.forwarding.origin_switchover import OriginSwitchovers
+from relaytree.node.core.origin.origin_switchover import OriginSwitchovers
 from relaytree.node.timing import CHECK_INTERVAL_S, CHILD_TIMEOUT_S, MIN_RETRY_DELAY_S, PARENT_TIMEOUT_S
 
 _REQUEST_INTERVAL_S = CHECK_INTERVAL_S / 2

@@ -17,14 +17,14 @@ from typing import Any
 
 import structlog
 
-from relaytree.node.forwarding.core import ForwardingCore
-from relaytree.node.forwarding.frames import Read
-from relaytree.node.forwarding.state import IncomingLink, OutgoingLink
+from relaytree.node.core.forwarding.frames import Read
+from relaytree.node.core.forwarding_core import ForwardingCore
+from relaytree.node.core.state import IncomingLink, OutgoingLink
+from relaytree.node.core.wire import LinkProtocolError
 from relaytree.node.io.connections import READ_EVENTS, PlainConnection
 from relaytree.node.io.receive_arena import ReceiveArena
 from relaytree.node.io.splicer import Splicer
 from relaytree.node.io.tick import EXTENDED_TICK_S, MIN_TICK_S, TickController, read_scheduler_times_ns
-from relaytree.node.links.wire import LinkProtocolError
 from relaytree.node.timing import SUSPICION_TIMEOUT_S
 
 # This many polls may follow each other without a tick between them.

@@ -14,8 +14,11 @@ import structlog
 from relaytree.model.addresses import split_address
 from relaytree.model.errors import OperationError
 from relaytree.model.reports import NodeReport
-from relaytree.node.forwarding.core import ForwardingCore
-from relaytree.node.forwarding.state import IncomingLink, OutgoingLink
+from relaytree.node.core.forwarding_core import ForwardingCore
+from relaytree.node.core.links import handshake
+from relaytree.node.core.links.handshake import Handshake, Hello
+from relaytree.node.core.state import IncomingLink, OutgoingLink
+from relaytree.node.core.wire import LinkProtocolError
 from relaytree.node.interface import ViewerLoad
 from relaytree.node.io.connections import (
     BBR_CHECK_INTERVAL_S,
@@ -28,9 +31,6 @@ from relaytree.node.io.connections import (
     restore_pacing,
 )
 from relaytree.node.io.poller import Poller
-from relaytree.node.links import handshake
-from relaytree.node.links.handshake import Handshake, Hello
-from relaytree.node.links.wire import LinkProtocolError
 from relaytree.runtime.acceptor import accept_within_budget
 from relaytree.runtime.config import ProcessOptions
 from relaytree.runtime.input_limits import CONNECTION_DURATION_S, CpuBudget
@@ -41,7 +41,7 @@ from relaytree.runtime.resolver import get_address_family, is_lookup_unanswered,
 from relaytree.runtime.tls import Identity
 
 if TYPE_CHECKING:
-    from relaytree.node.tls.link import LinkCredentials
+    from relaytree.node.io.tls.link import LinkCredentials
 
 CONNECT_TIMEOUT_S = 1.0  # In addition to the predicted round trips.
 ACCEPT_TIMEOUT_S = 5.0
@@ -65,7 +65,7 @@ class NetworkNode(ForwardingCore):
         self._poller = Poller(self)
         self._offload = None
         if credentials is not None:
-            from relaytree.node.tls.offload import LinkOffload
+            from relaytree.node.io.tls.offload import LinkOffload
 
             self._offload = LinkOffload(count_available_cpus())
         self._tasks: set[asyncio.Task[None]] = set()

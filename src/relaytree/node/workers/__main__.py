@@ -2,7 +2,7 @@
 
 import os
 
-from relaytree.node.workers.child_process import run_child
+from relaytree.node.io.child_process import run_child
 from relaytree.node.workers.messages import CommandBatch
 from relaytree.node.workers.worker import Worker
 

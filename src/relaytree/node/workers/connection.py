@@ -13,8 +13,8 @@ from relaytree.node.interface import Buffer
 from relaytree.node.workers.messages import READ_WINDOW_BYTES, StreamFormat
 
 if TYPE_CHECKING:
-    from relaytree.node.tls.records import PlainRecord
-    from relaytree.node.tls.session import TlsSession
+    from relaytree.node.io.tls.records import PlainRecord
+    from relaytree.node.io.tls.session import TlsSession
 
 # The most that is encrypted at once, which bounds the output that a blocked connection does not share with others.
 MAX_SEGMENT_BYTES = 192 << 10

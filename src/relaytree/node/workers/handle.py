@@ -10,9 +10,9 @@ from collections.abc import Callable, Mapping
 
 from relaytree.model.refusal import Refusal
 from relaytree.node.interface import RECORD_OFFSET, Buffer
+from relaytree.node.io.child_process import ChildProcess, create_descriptor_sockets
+from relaytree.node.io.frame_store import FrameStore, identify_frame
 from relaytree.node.workers import messages
-from relaytree.node.workers.child_process import ChildProcess, create_descriptor_sockets
-from relaytree.node.workers.frame_store import FrameStore, identify_frame
 from relaytree.node.workers.load import WorkerLoad
 from relaytree.node.workers.messages import Command, CommandBatch, Event, RecordReference
 from relaytree.node.workers.worker import Worker

@@ -13,10 +13,11 @@ import structlog
 from relaytree.model.delay_histogram import DELAY_BUCKET_COUNT, add_histograms
 from relaytree.model.errors import InputError
 from relaytree.model.refusal import Refusal
+from relaytree.node.io.child_process import REPORT_INTERVAL_S, RESTART_DELAY_S, SILENCE_TIMEOUT_S
 from relaytree.node.io.connections import TCP_NOTSENT_LOWAT
+from relaytree.node.io.frame_store import FrameStore
+from relaytree.node.io.message_pipe import encode_message
 from relaytree.node.workers import messages
-from relaytree.node.workers.child_process import REPORT_INTERVAL_S, RESTART_DELAY_S, SILENCE_TIMEOUT_S
-from relaytree.node.workers.frame_store import FrameStore
 from relaytree.node.workers.handle import LocalWorker, ProcessQueue, WorkerHandle, WorkerProcess, WorkerTransport
 from relaytree.node.workers.load import MAX_BUSY_SHARE, MIN_CAPACITY
 from relaytree.node.workers.output import LOAD_SMOOTHING_WEIGHT
@@ -197,7 +198,7 @@ class WorkerPool:
         return process
 
     def _send_to_processes(self, batch: messages.CommandBatch) -> None:
-        data = messages.encode_message(batch)
+        data = encode_message(batch)
         for process in self.processes:
             process.child.pipe.send_encoded(data)
 
@@ -234,7 +235,7 @@ class WorkerPool:
 
     def _load_certificate(self, pem: bytes) -> None:
         """Select `pem` for the workers, unless their TLS library rejects it, which is stricter than `ssl`."""
-        from relaytree.node.tls import session
+        from relaytree.node.io.tls import session
 
         if pem is self._checked_pem:
             return

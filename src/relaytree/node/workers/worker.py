@@ -20,7 +20,7 @@ from relaytree.node.workers.output import OutputScheduler, encode_body
 from relaytree.node.workers.slow_viewers import list_slow_streams
 
 if TYPE_CHECKING:
-    from relaytree.node.tls.session import TlsSession
+    from relaytree.node.io.tls.session import TlsSession
 
 # Keeps a stalled viewer's backlog in the process, where it is measured and shared, instead of in the kernel.
 MAX_UNSENT_KERNEL_BYTES = 128 << 10
@@ -92,7 +92,7 @@ class Worker:
             if command.pid == os.getpid():
                 self._adopt_connections(command.connection_ids)
         elif isinstance(command, messages.SetCertificate):
-            from relaytree.node.tls import session
+            from relaytree.node.io.tls import session
 
             self._create_session = functools.partial(session.TlsSession, session.create_context(command.pem))
         elif (connection := self._connections.get(command.connection_id)) is None:

@@ -1,1 +1,1 @@
-"""Headroom, limits and reservations of links."""
+"""Limits and reservations of links."""

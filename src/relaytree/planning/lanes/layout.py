@@ -4,12 +4,12 @@ import numpy as np
 from numpy.typing import NDArray
 
 from relaytree.model.node_plan import INGRESS, NO_NODE
+from relaytree.planning.availability.site_graph import SiteGraph
 from relaytree.planning.lanes.assignment import assign_added_channels, assign_lanes
 from relaytree.planning.lanes.costs import LaneCosts, LinkModel, SiteTraffic
 from relaytree.planning.lanes.demand import LaneDemand, sum_lane_demand
 from relaytree.planning.lanes.relays import LaneRates, LaneRelays, find_broken_relays
 from relaytree.planning.lanes.trunks import Backbone, BackboneSearch
-from relaytree.planning.routing.site_graph import SiteGraph
 from relaytree.planning.routing.tree_editor import TreeEditor
 from relaytree.planning.settings import PlannerSettings, Protection
 from relaytree.planning.steiner.graph import Floats

@@ -8,9 +8,9 @@ from typing import NamedTuple
 
 import numpy as np
 
+from relaytree.planning.availability.site_graph import MARGIN_SHARES, SiteGraph
 from relaytree.planning.lanes.costs import LaneCosts, SiteTraffic
 from relaytree.planning.lanes.demand import LaneDemand
-from relaytree.planning.routing.site_graph import MARGIN_SHARES, SiteGraph
 from relaytree.planning.routing.tree_editor import Batch, TreeEditor
 from relaytree.planning.steiner.graph import NO_ARC, Floats
 from relaytree.planning.tables.network import Network

@@ -14,12 +14,12 @@ import numpy as np
 from numpy.typing import NDArray
 
 from relaytree.model.node_plan import NO_NODE
+from relaytree.planning.availability.avoidance import LEVEL_COST_FACTORS, select_paths
+from relaytree.planning.availability.site_graph import SiteGraph
 from relaytree.planning.capacity.reservations import ReportedRates
 from relaytree.planning.moves.overlaps import Moves
 from relaytree.planning.moves.transfers import FULL_RATE_FACTOR, Transfer
-from relaytree.planning.routing.avoidance import LEVEL_COST_FACTORS, select_paths
 from relaytree.planning.routing.packing import Packer
-from relaytree.planning.routing.site_graph import SiteGraph
 from relaytree.planning.routing.tree_editor import TreeEditor
 from relaytree.planning.steiner.graph import NO_ARC
 from relaytree.planning.steiner.solver import compute_fastest_arrivals_ms

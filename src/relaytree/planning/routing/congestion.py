@@ -7,10 +7,10 @@ import numpy as np
 from numpy.typing import NDArray
 
 from relaytree.model.sizing import compute_required_kbps
+from relaytree.planning.availability.site_graph import SiteGraph
 from relaytree.planning.demand.demand import Demand
 from relaytree.planning.routing.packing import Packer
 from relaytree.planning.routing.refusals import count_unserved_viewers, find_unserved_pairs
-from relaytree.planning.routing.site_graph import SiteGraph
 from relaytree.planning.routing.tree_editor import Batch, TreeEditor
 from relaytree.planning.steiner.graph import NO_ARC
 from relaytree.planning.tables.network import Network

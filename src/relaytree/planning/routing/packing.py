@@ -6,11 +6,11 @@ import numpy as np
 from numpy.typing import NDArray
 
 from relaytree.model.node_plan import NO_NODE
+from relaytree.planning.availability.site_graph import SiteGraph
 from relaytree.planning.demand.demand import Demand
 from relaytree.planning.routing.node_trees import LABEL_DTYPE, MOVE_DTYPE, RESOURCE_DTYPE, apply_moves
 from relaytree.planning.routing.refusals import count_unserved_viewers, find_unserved_pairs
 from relaytree.planning.routing.replanning import OPTIONS_DTYPE, update_channels
-from relaytree.planning.routing.site_graph import SiteGraph
 from relaytree.planning.routing.tree_editor import TreeEditor
 from relaytree.planning.tables.floors import release_floors
 from relaytree.planning.tables.links import relax_queue_delays, remove_overlaps

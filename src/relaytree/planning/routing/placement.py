@@ -10,8 +10,8 @@ import numpy as np
 
 from relaytree.model.node_plan import NO_NODE
 from relaytree.model.topology import DEFAULT_DELAY_BOUND_MS
-from relaytree.planning.failures.heal_routes import write_retained_routes
-from relaytree.planning.failures.join_sources import write_join_routes, write_join_sources
+from relaytree.planning.availability.heal_routes import write_retained_routes
+from relaytree.planning.routing.join_sources import write_join_routes, write_join_sources
 from relaytree.planning.routing.lane_trees import follow_lane, is_gateway
 from relaytree.planning.tables.links import (
     NORM_POWER,

@@ -11,8 +11,8 @@ from scipy.sparse.csgraph import dijkstra
 from relaytree.model.node_plan import NO_NODE
 from relaytree.model.plan import REFUSAL_DTYPE, Table, compute_table_keys
 from relaytree.model.refusal import Resource
+from relaytree.planning.availability.site_graph import SiteGraph
 from relaytree.planning.routing.admission import SHORTAGE_QUEUE_FACTOR
-from relaytree.planning.routing.site_graph import SiteGraph
 from relaytree.planning.steiner.graph import Floats
 from relaytree.planning.tables.links import size_link_with
 from relaytree.planning.tables.network import Network

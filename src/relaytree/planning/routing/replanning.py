@@ -6,8 +6,9 @@ import numpy as np
 from numpy.typing import NDArray
 
 from relaytree.model.node_plan import NO_NODE
-from relaytree.planning.failures.backup_routes import write_backup_sources
+from relaytree.planning.availability.site_graph import MARGIN_SHARES
 from relaytree.planning.routing.admission import admit_channel, deactivate_channel, order_routes
+from relaytree.planning.routing.backup_routes import write_backup_sources
 from relaytree.planning.routing.placement import (
     find_ingresses,
     mark_fixed_sites,
@@ -15,7 +16,6 @@ from relaytree.planning.routing.placement import (
     propose_relays,
     write_default_routes,
 )
-from relaytree.planning.routing.site_graph import MARGIN_SHARES
 from relaytree.planning.tables.links import (
     add_overlap,
     change_branch,

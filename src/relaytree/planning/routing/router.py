@@ -8,9 +8,9 @@ from numpy.typing import NDArray
 
 from relaytree.model.admission import TYPICAL_QUEUE_DELAY_MS
 from relaytree.model.sizing import LOAD_FIELDS, compute_required_kbps
+from relaytree.planning.availability.site_graph import SiteGraph
 from relaytree.planning.demand.demand import Demand
 from relaytree.planning.routing.congestion import FULL_COST_FACTOR, CongestionResolver
-from relaytree.planning.routing.site_graph import SiteGraph
 from relaytree.planning.routing.tree_editor import Batch, TreeEditor
 from relaytree.planning.steiner.graph import NO_ARC, Tree
 from relaytree.planning.tables.network import Network

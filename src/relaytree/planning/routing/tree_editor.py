@@ -8,6 +8,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from relaytree.model.node_plan import NO_NODE
+from relaytree.planning.availability.site_graph import MARGIN_SHARES, SiteGraph
 from relaytree.planning.jit.parallel import map_batches
 from relaytree.planning.routing.replanning import (
     OPTIONS_DTYPE,
@@ -18,7 +19,6 @@ from relaytree.planning.routing.replanning import (
     update_channels,
     widen_paths,
 )
-from relaytree.planning.routing.site_graph import MARGIN_SHARES, SiteGraph
 from relaytree.planning.settings import PlannerSettings, Protection
 from relaytree.planning.steiner.graph import NO_ARC, NO_SITE, Floats, Tree, raise_arc_costs
 from relaytree.planning.strategy import Strategy

@@ -11,14 +11,14 @@ from relaytree.model.node_plan import NO_NODE
 from relaytree.model.plan import Table
 from relaytree.model.sizing import LOAD_FIELDS, Descriptor, compute_channel_load, compute_declared_descriptor
 from relaytree.model.topology import Topology
-from relaytree.planning.jit.parallel import MAX_THREAD_COUNT, count_threads, create_filled_array, run_threads
-from relaytree.planning.scheduling import (
+from relaytree.planning.cpu_model import (
     IDLE_SCHEDULING_DELAY_MS,
     RECEIVE_DELAY_MS,
     compute_input_cores,
     compute_preferred_outputs_kbps,
     compute_scheduling_delays_ms,
 )
+from relaytree.planning.jit.parallel import MAX_THREAD_COUNT, count_threads, create_filled_array, run_threads
 from relaytree.planning.tables import state as layout
 from relaytree.planning.tables.links import compute_hop_delay_ms
 from relaytree.planning.tables.state import (

@@ -10,7 +10,7 @@ import msgspec
 
 from relaytree.node.process import run_node
 from relaytree.runtime.config import ProcessOptions
-from relaytree.testbed.cluster.layout import ProcessLayout, StateDirectory
+from relaytree.testbed.cluster_layout import ProcessLayout, StateDirectory
 
 
 def run_process(state: StateDirectory, process: ProcessLayout, is_first_start: bool) -> None:
@@ -23,13 +23,13 @@ def run_process(state: StateDirectory, process: ProcessLayout, is_first_start: b
 
         run_emulator(state, process)
     elif process.role == "planner":
-        from relaytree.controller.planner.start import run_planner
+        from relaytree.controller.process.planner_start import run_planner
         from relaytree.planning.settings import PlannerSettings
 
         settings = msgspec.convert(process.planner_settings, PlannerSettings)
         run_planner(options, state.get_data_directory(process.name), is_first_start, settings)
     elif process.role == "frontend":
-        from relaytree.controller.frontend.process import run_frontend
+        from relaytree.controller.process.frontend import run_frontend
 
         run_frontend(options)
     else:

@@ -13,9 +13,9 @@ import psutil
 
 from relaytree.model.errors import OperationError
 from relaytree.model.topology import Topology
-from relaytree.testbed.cluster.layout import StateDirectory
 from relaytree.testbed.cluster.supervisor_protocol import send_request
 from relaytree.testbed.cluster_file import ClusterFile, read_cluster_file
+from relaytree.testbed.cluster_layout import StateDirectory
 from relaytree.testbed.emulator.network import NetworkFaults
 from relaytree.testbed.history.manifest import ReportedBill
 

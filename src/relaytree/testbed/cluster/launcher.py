@@ -14,10 +14,10 @@ from relaytree.planning.engine import compile_kernels
 from relaytree.runtime.limits import raise_descriptor_limit
 from relaytree.testbed.cluster import provisioning
 from relaytree.testbed.cluster.handle import LocalCluster, read_log_tail
-from relaytree.testbed.cluster.layout import StateDirectory
 from relaytree.testbed.cluster.provisioning import ClusterSettings
 from relaytree.testbed.cluster.supervisor_protocol import ClusterNotRunningError, send_request
 from relaytree.testbed.cluster_file import CLUSTER_FILE_NAME, read_cluster_file
+from relaytree.testbed.cluster_layout import StateDirectory
 
 READINESS_TIMEOUT_S = 60  # Since the last process became ready.
 READINESS_POLL_INTERVAL_S = 0.1

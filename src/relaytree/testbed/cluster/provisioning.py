@@ -18,8 +18,8 @@ from relaytree.model.topology import Topology
 from relaytree.planning.settings import SHARED_HOST_HOP_MARGIN_MS, PlannerSettings
 from relaytree.runtime.config import Endpoint
 from relaytree.runtime.identity import create_cluster_directory
-from relaytree.testbed.cluster.layout import ClusterLayout, ProcessLayout, StateDirectory
 from relaytree.testbed.cluster_file import ProcessRole
+from relaytree.testbed.cluster_layout import ClusterLayout, ProcessLayout, StateDirectory
 from relaytree.testbed.history.manifest import get_event_log_path
 
 # A cluster owns 127.BLOCK.0.0/16. Lower blocks are left to programs that choose loopback addresses by hand.

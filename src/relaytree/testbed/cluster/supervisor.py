@@ -28,9 +28,9 @@ import msgspec
 from relaytree.runtime.config import load_tokens
 from relaytree.runtime.process_control import call_prctl, set_parent_death_signal
 from relaytree.testbed.cluster.entry_points import run_process
-from relaytree.testbed.cluster.layout import ProcessLayout, StateDirectory
 from relaytree.testbed.cluster.supervisor_protocol import ProcessExit, Reply, Request
 from relaytree.testbed.cluster_file import ClusterFile, ProcessRecord, write_cluster_file
+from relaytree.testbed.cluster_layout import ProcessLayout, StateDirectory
 from relaytree.testbed.priority import NodeWeightBalancer, raise_session_priority
 
 POLL_INTERVAL_S = 0.05

@@ -2,7 +2,7 @@
 
 import msgspec
 
-from relaytree.testbed.cluster.layout import ClusterLayout, ProcessLayout
+from relaytree.testbed.cluster_layout import ClusterLayout, ProcessLayout
 from relaytree.testbed.emulator.rate_limits import RateLimit
 
 

@@ -15,7 +15,7 @@ from relaytree.runtime.authorization import Authorizer
 from relaytree.runtime.config import load_config
 from relaytree.runtime.http import HttpServer, create_json_response, read_json_body
 from relaytree.runtime.logs import configure_logging
-from relaytree.testbed.cluster.layout import ProcessLayout, StateDirectory
+from relaytree.testbed.cluster_layout import ProcessLayout, StateDirectory
 from relaytree.testbed.emulator.network import EmulatedNetwork, NetworkFaults
 from relaytree.testbed.emulator.proxy import DelayProxy
 from relaytree.testbed.emulator.rate_limits import SharedBuckets

@@ -19,8 +19,8 @@ import time
 from collections import Counter, deque
 from collections.abc import Callable
 
-from relaytree.node.links.handshake import MANAGEMENT_MAGIC
-from relaytree.testbed.cluster.layout import ADVERTISED_PORT, LISTEN_PORT, ProcessLayout
+from relaytree.node.core.links.handshake import MANAGEMENT_MAGIC
+from relaytree.testbed.cluster_layout import ADVERTISED_PORT, LISTEN_PORT, ProcessLayout
 from relaytree.testbed.emulator.network import EmulatedNetwork, NetworkFaults
 from relaytree.testbed.emulator.rate_limits import SharedBuckets
 

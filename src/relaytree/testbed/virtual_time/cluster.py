@@ -7,8 +7,8 @@ from pathlib import Path
 
 import msgspec
 
-from relaytree.controller.frontend.process import serve_frontend
-from relaytree.controller.planner.process import serve_planner
+from relaytree.controller.process.frontend import serve_frontend
+from relaytree.controller.process.planner import serve_planner
 from relaytree.model.topology import Topology
 from relaytree.node.process import serve_node
 from relaytree.planning.settings import PlannerSettings
@@ -16,8 +16,8 @@ from relaytree.runtime.config import ProcessOptions, load_tokens
 from relaytree.runtime.logs import EventLog
 from relaytree.testbed.cluster import provisioning
 from relaytree.testbed.cluster.handle import LocalCluster
-from relaytree.testbed.cluster.layout import StateDirectory
 from relaytree.testbed.cluster_file import ClusterFile, ProcessRecord
+from relaytree.testbed.cluster_layout import StateDirectory
 from relaytree.testbed.emulator.network import EmulatedNetwork, NetworkFaults
 from relaytree.testbed.virtual_time.network import Network
 from relaytree.testbed.virtual_time.scheduler import UNIX_TIME_OFFSET_S, Machine, Process

@@ -14,7 +14,7 @@ import msgspec
 from relaytree.model.errors import OperationError
 from relaytree.planning.engine import compile_kernels
 from relaytree.testbed.cluster.launcher import check_not_running, wait_until_ready
-from relaytree.testbed.cluster.layout import StateDirectory
+from relaytree.testbed.cluster_layout import StateDirectory
 from relaytree.testbed.history import manifest
 from relaytree.testbed.history.lag import record_scheduling_lag
 from relaytree.testbed.history.tables import LINK_BYTES

@@ -6,7 +6,7 @@ from collections.abc import Callable
 from functools import partial
 from typing import BinaryIO
 
-from relaytree.testbed.cluster.layout import ProcessLayout
+from relaytree.testbed.cluster_layout import ProcessLayout
 from relaytree.testbed.emulator.network import EmulatedNetwork, NetworkFaults
 from relaytree.testbed.emulator.rate_limits import BURST_DURATION_S
 from relaytree.testbed.history.tables import LINK_BYTES

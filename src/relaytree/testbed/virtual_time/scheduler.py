@@ -16,7 +16,7 @@ from dataclasses import dataclass
 from typing import TYPE_CHECKING, Any, Protocol, TypeVarTuple
 
 if TYPE_CHECKING:
-    from relaytree.testbed.cluster.layout import ProcessLayout
+    from relaytree.testbed.cluster_layout import ProcessLayout
 
 # CPU time is a function of the work, never a measurement. journal/virtual-time.md compares it with real processes.
 ITERATION_CPU_TIME_S = 30e-6

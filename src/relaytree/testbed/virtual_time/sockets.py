@@ -11,8 +11,8 @@ from functools import partial
 from selectors import EVENT_READ, EVENT_WRITE
 from typing import Any, ClassVar, Self
 
-from relaytree.node.links.handshake import MANAGEMENT_MAGIC
-from relaytree.testbed.cluster.layout import ADVERTISED_PORT, LISTEN_PORT
+from relaytree.node.core.links.handshake import MANAGEMENT_MAGIC
+from relaytree.testbed.cluster_layout import ADVERTISED_PORT, LISTEN_PORT
 from relaytree.testbed.virtual_time.network import RECEIVE_BUFFER_BYTES, SEND_BUFFER_BYTES, Endpoints, Flow, Network
 from relaytree.testbed.virtual_time.scheduler import Process
 

@@ -1,0 +1,1 @@
+"""The planner and frontend processes: listeners, status and metrics."""

@@ -1,0 +1,312 @@
+"""The links from parents: following the plan, connecting, receiving, pings and failure detection."""
+
+import math
+from collections.abc import Iterable, Sequence
+
+from relaytree.model.refusal import Refusal
+from relaytree.node.core.forwarding import clock_notices, frames, stale_frames
+from relaytree.node.core.links.shaper import TOKEN_WAIT_DURATION_S, Connection
+from relaytree.node.core.state import IncomingLink, NodeState, Phase
+from relaytree.node.core.subscriptions import moves
+from relaytree.node.core.subscriptions.upstream import UpstreamManager
+from relaytree.node.core.wire import (
+    FRAME_ROUTING_HEADER,
+    Heartbeat,
+    LinkProtocolError,
+    MessageKind,
+    Ping,
+    decode_parent_message,
+    is_end_of_frame,
+)
+from relaytree.node.timing import (
+    AVOIDANCE_DURATION_S,
+    CHECK_INTERVAL_S,
+    KEEPALIVE_INTERVAL_S,
+    MAX_RETRY_DELAY_S,
+    MAX_SUSPICION_EXTENSION_S,
+    PARENT_TIMEOUT_S,
+    RECOVERY_BOUND_S,
+    SUSPICION_TIMEOUT_S,
+)
+
+MAX_OUTBOX_BYTES = 4 << 20
+# While a queue or a pause has made the clock offset uncertain, up to this many pings follow each other at once.
+_MAX_INITIAL_PING_COUNT = 4
+
+
+class IncomingLinkManager:
+    def __init__(self, node: NodeState, upstreams: UpstreamManager) -> None:
+        self._node, self._upstreams = node, upstreams
+        self.reconnect_times_s: dict[IncomingLink, float] = {}
+        self.token_wait_end_s = 0.0  # Until this time, a frame probably waits for tokens at a parent.
+        self.partial_links: set[IncomingLink] = set()  # Their last read ended inside a message, such as a keyframe.
+        # The longest recent stall of the node. It means an overloaded machine, to which repairs would only add load.
+        self._stall_s = 0.0
+
+    def attach_source(self, source: int, epoch: int, connection: Connection | None) -> IncomingLink | None:
+        """Take the result of `Environment.connect_to_source`. Return the link, or None if the connection is closed."""
+        node = self._node
+        link = node.incoming_links.get(source)
+        if link is not None and link.connecting_epoch == epoch:
+            link.connecting_epoch = None
+            if connection is None:
+                self.close_link(link)
+            else:
+                self._start_link(link, connection)
+                return link
+        if connection is not None:
+            connection.close()
+        return None
+
+    def close_link(self, link: IncomingLink) -> None:
+        """Handle the failure of the link's connection, or of an attempt to connect."""
+        node = self._node
+        if link.upstreams:
+            # The source refuses the connection of a move that its later epoch has cancelled.
+            node.counters.link_failure_count += any(
+                each.phase is not Phase.PREPARING for each in link.upstreams.values()
+            )
+            link.is_required = True
+            node.report_callback()
+        self._disconnect_source(link)
+        delay_s = min(MAX_RETRY_DELAY_S, CHECK_INTERVAL_S * 2 ** min(link.failure_count, 8))
+        link.failure_count += 1
+        self.reconnect_times_s[link] = node.clock() + delay_s * node.generator.uniform(0.75, 1.25)
+
+    def receive_from_sources(self, reads: Sequence[frames.Read], now_s: float) -> None:
+        """Handle the bytes of `reads`, which must never change.
+
+        A link with invalid bytes is closed. Its `LinkProtocolError` is raised after the other reads are handled.
+        """
+        recent_time_s, total_size = now_s - stale_frames.MIN_SILENCE_S, 0
+        for link, _, offset, end in reads:
+            if link.receive_time_s < recent_time_s or link.is_silent:
+                self._end_silence(link, now_s - link.receive_time_s)
+            link.receive_time_s, size = now_s, end - offset
+            link.received_size += size
+            total_size += size
+        self._node.counters.received_bytes += total_size
+        remaining_reads, errors = iter(reads), []
+        while (read := frames.forward_steady_frames(self._node.channel_table, remaining_reads)) is not None:
+            try:
+                self._parse_messages(read, now_s)
+            except LinkProtocolError as error:
+                self.close_link(read[0])
+                errors.append(f"{self._node.get_node_name(read[0].source)}: {error}")
+        if errors:
+            raise LinkProtocolError("; ".join(errors))
+
+    def _end_silence(self, link: IncomingLink, silence_s: float) -> None:
+        link.lag.discard_heartbeat()
+        if silence_s > stale_frames.MIN_SILENCE_S + link.extra_silence_s:
+            stale_frames.expect_stale_frames(self._node, link, silence_s)
+        if link.is_silent:
+            self._node.avoid_link(link, RECOVERY_BOUND_S, is_slow=False)  # A slow source stops again by then.
+            link.lag.record_interruption(self._node.clock())
+            link.is_silent = False
+            self._handle_reachable_source(link)
+
+    def _parse_messages(self, read: frames.Read, now_s: float) -> None:
+        """Handle a read whose first message is incomplete, or is not a live frame of a steady channel."""
+        link, data, offset, end = read
+        if link.connection is None:  # An earlier read was invalid.
+            return
+        parser, table = link.parser, self._node.channel_table
+        while offset < end:
+            message, offset = parser.read_message(data, offset, end)
+            if message is not None and (
+                message[0] or frames.forward_steady_frames(table, [(link, message, 0, len(message))])
+            ):
+                self._handle_parent_message(link, message, now_s)
+            if offset < end and data[offset] == MessageKind.FRAME:
+                rest = frames.forward_steady_frames(table, [(link, data, offset, end)])
+                offset = end if rest is None else rest[2]
+        link.bottleneck.record_read(parser.missing_size > 0, now_s)
+        if parser.missing_size:
+            self.partial_links.add(link)
+        else:
+            self.partial_links.discard(link)
+
+    def _handle_parent_message(self, link: IncomingLink, data: bytes, now_s: float) -> None:
+        if data[0] == MessageKind.CONTROL:
+            message = decode_parent_message(data)
+            if isinstance(message, Heartbeat):
+                self._handle_heartbeat(link, message, now_s)
+            else:
+                self._upstreams.handle_message(link, message)
+            return
+        upstream = link.upstreams.get(FRAME_ROUTING_HEADER.unpack_from(data)[1])
+        if upstream is None or upstream.phase is not Phase.GRANTED:
+            if upstream is not None and upstream.phase is Phase.STANDBY:
+                moves.hold_message(upstream, data)
+                self._node.mark_changed(upstream.channel)
+            return
+        if data[0] == MessageKind.FRAME:
+            frames.receive_live_frame(self._node, upstream, data)
+            return
+        if data[0] == MessageKind.FRAGMENT:
+            link.capacity.replayed_size += len(data)
+        if not is_end_of_frame(data):
+            self.token_wait_end_s = now_s + TOKEN_WAIT_DURATION_S
+        frames.receive_fragment(self._node, upstream, data)
+
+    def _handle_heartbeat(self, link: IncomingLink, heartbeat: Heartbeat, now_s: float) -> None:
+        node = self._node
+        if link.is_source_slow and not heartbeat.is_slow and not link.capacity.is_valid(now_s):
+            link.avoidance_end_s = min(link.avoidance_end_s, now_s)  # The link itself has not lagged.
+        link.is_probed, link.is_source_slow = False, heartbeat.is_slow
+        link.extra_silence_s = KEEPALIVE_INTERVAL_S if heartbeat.is_sparse else 0.0
+        link.lag.record_heartbeat(heartbeat, link.received_size, now_s <= node.overload.stall_end_s, now_s)
+        link.delay.record_heartbeat(heartbeat, now_s)
+        if link.clock.record_heartbeat(heartbeat, now_s):
+            for upstream in link.upstreams.values():
+                clock_notices.adopt_parent_offsets(node, upstream)
+        if heartbeat.token_wait_ms:
+            link.bottleneck.record_token_wait(now_s)
+        if heartbeat.is_slow and not node.overload.is_shortage_widespread(now_s):
+            node.avoid_link(link, RECOVERY_BOUND_S)
+        if heartbeat.ping_time_ms is not None:
+            link.round_trips_ms.append(now_s * 1000 - heartbeat.ping_time_ms - heartbeat.token_wait_ms)
+            link.min_round_trip_ms = min(link.min_round_trip_ms, now_s * 1000 - heartbeat.ping_time_ms)
+            is_uncertain = link.clock.max_error_ms > link.row.fixed_delay_ms
+            if is_uncertain and link.clock.ping_count < _MAX_INITIAL_PING_COUNT:
+                node.send_to_parent(link, Ping(int(1000 * now_s)))
+
+    def update_links(self) -> None:
+        node = self._node
+        rows, links = node.plan.incoming_links, node.incoming_links
+        self.delete_links([source for source in links if source not in rows])
+        for source, row in rows.items():
+            if source not in links:
+                links[source] = IncomingLink(source, row)
+            elif links[source].row is row:
+                continue
+            link = links[source]
+            link.row = row
+            if link.is_silent and not row.limit_kbps:  # The repairs of its channels may wait for its reservation.
+                self._disconnect_source(link)
+            self.close_if_unused(link)
+            if link not in self.reconnect_times_s:
+                self._connect_link(link)
+
+    def delete_links(self, sources: Iterable[int]) -> None:
+        for source in sources:
+            link = self._node.incoming_links.pop(source)
+            self._disconnect_source(link)
+            self.reconnect_times_s.pop(link, None)
+
+    def close_if_unused(self, link: IncomingLink) -> None:
+        """Also abandon a handshake. With a paused source, its timeout would delay the release of the reservation."""
+        is_open = link.connection is not None or link.connecting_epoch is not None
+        if not link.row.limit_kbps and not link.upstreams and is_open:
+            link.connecting_epoch = None
+            self._disconnect_source(link)
+            self._node.report_callback()
+
+    def _connect_link(self, link: IncomingLink) -> None:
+        if link.connection is None and link.connecting_epoch is None and (link.row.limit_kbps or link.upstreams):
+            link.connecting_epoch = self._node.plan.epoch or 0
+            self._node.environment.connect_to_source(link.source, link.connecting_epoch)
+
+    def _start_link(self, link: IncomingLink, connection: Connection) -> None:
+        was_reachable = link.is_reachable
+        link.connection, link.failure_count, link.is_silent = connection, 0, False
+        link.receive_time_s = self._node.clock() + link.answer_delay_s
+        link.ping_time_s = -math.inf
+        if link.upstreams:
+            link.outbox[:0] = self._node.create_ping(link)
+        self._node.pending_outboxes[link] = None
+        if not was_reachable:
+            self._handle_reachable_source(link)
+
+    def _handle_reachable_source(self, link: IncomingLink) -> None:
+        node = self._node
+        for upstream in link.upstreams.values():
+            node.mark_changed(upstream.channel)
+        for channel in node.channels.values():
+            if link.source in channel.parents:
+                if channel.is_healthy:
+                    node.mark_changed(channel)
+                else:
+                    self._upstreams.allow_retry(channel)
+        if link.is_required:
+            link.is_required = False
+            node.report_callback()
+
+    def _disconnect_source(self, link: IncomingLink) -> None:
+        node = self._node
+        refusal = Refusal("unreachable", f"{node.plan.name} has no connection to {node.get_node_name(link.source)}")
+        for upstream in list(link.upstreams.values()):
+            self._upstreams.fail_upstream(upstream, refusal, is_known_to_parent=True)
+        if link.connection is not None:
+            link.connection.close()
+        link.reset_connection()
+        node.pending_outboxes.pop(link, None)
+        self.partial_links.discard(link)
+
+    def flush_outboxes(self) -> bool:
+        """Return whether every connection accepted its requests."""
+        links, self._node.pending_outboxes = self._node.pending_outboxes, {}
+        for link in links:
+            if link.connection is not None and link.outbox:
+                del link.outbox[: link.connection.send_buffers([bytes(link.outbox)])]
+                if link.outbox:
+                    self._node.pending_outboxes[link] = None
+                self.close_if_unused(link)
+        return not self._node.pending_outboxes
+
+    def reconnect_due_links(self, now_s: float) -> None:
+        for link in [link for link, time_s in self.reconnect_times_s.items() if time_s <= now_s]:
+            del self.reconnect_times_s[link]
+            self._connect_link(link)
+
+    def handle_own_stall(self, stall_s: float) -> None:
+        node, now_s = self._node, self._node.clock()
+        self._stall_s = max(self._stall_s, min(stall_s, MAX_SUSPICION_EXTENSION_S))
+        for link in node.incoming_links.values():
+            if stale_frames.MIN_SILENCE_S < stall_s <= PARENT_TIMEOUT_S:
+                stale_frames.expect_stale_frames(node, link, now_s - link.receive_time_s)
+            link.receive_time_s = max(link.receive_time_s, min(now_s, link.receive_time_s + stall_s))
+            link.lag.record_own_stall(stall_s, now_s)
+            if stall_s > PARENT_TIMEOUT_S and link.upstreams:  # What waits in the socket is stale.
+                for upstream in link.upstreams.values():
+                    upstream.channel.loss_time_s = now_s - stall_s
+                self._disconnect_source(link)
+                self._connect_link(link)
+
+    def check_links(self, now_s: float) -> bool:
+        """Send pings and detect silence. Return whether any link requires another check."""
+        node = self._node
+        self._stall_s *= 0.25 ** (CHECK_INTERVAL_S / AVOIDANCE_DURATION_S)
+        suspicion_time_s = now_s - SUSPICION_TIMEOUT_S - self._stall_s
+        is_check_required = False
+        for link in node.incoming_links.values():
+            expects_data = bool(link.upstreams) or link.is_silent or link.is_probed
+            if expects_data or link.is_avoided(now_s):  # The answer to a ping tells whether the source is still slow.
+                is_check_required = True
+                is_silent = expects_data and link.receive_time_s + link.extra_silence_s < suspicion_time_s
+                if is_silent or link.ping_time_s <= now_s:
+                    self._check_link(link, now_s, is_silent)
+                if link.delay.update_excess(link.row.fixed_delay_ms, link.min_round_trip_ms):
+                    node.report_callback()
+                    for upstream in link.upstreams.values():
+                        node.mark_changed(upstream.channel)
+        return is_check_required
+
+    def _check_link(self, link: IncomingLink, now_s: float, is_silent: bool) -> None:
+        node = self._node
+        if is_silent and not link.is_silent:
+            link.is_silent = link.is_required = True
+            link.ping_time_s = now_s
+            node.counters.suspicion_count += 1
+            node.report_callback()
+            for upstream in link.upstreams.values():
+                node.mark_changed(upstream.channel)
+        if link.connection is None:
+            return
+        silence_s = now_s - link.receive_time_s - link.extra_silence_s
+        if (is_silent and silence_s > PARENT_TIMEOUT_S) or len(link.outbox) > MAX_OUTBOX_BYTES:
+            self.close_link(link)
+        elif link.ping_time_s <= now_s:
+            link.outbox += node.create_ping(link)
+            node.pending_outboxes[link] = None

@@ -1,0 +1,55 @@
+"""The operations that apply to the links of both directions."""
+
+from collections.abc import Set
+
+from relaytree.node.core.connections.incoming import IncomingLinkManager
+from relaytree.node.core.connections.outgoing import OutgoingLinkManager
+from relaytree.node.core.state import IncomingLink, NodeState, OutgoingLink
+from relaytree.node.core.subscriptions.downstream import DownstreamManager
+from relaytree.node.core.subscriptions.upstream import UpstreamManager
+
+
+class LinkManager:
+    def __init__(self, node: NodeState, upstreams: UpstreamManager, downstreams: DownstreamManager) -> None:
+        self._node = node
+        self.incoming = IncomingLinkManager(node, upstreams)
+        self.outgoing = OutgoingLinkManager(node, downstreams)
+
+    @property
+    def token_wait_end_s(self) -> float:
+        return max(self.incoming.token_wait_end_s, self.outgoing.token_wait_end_s)
+
+    def handle_epoch(self, have_rows_changed: bool, have_envelopes_changed: bool) -> None:
+        if have_rows_changed or have_envelopes_changed:
+            self.incoming.update_links()
+        self.outgoing.handle_epoch(have_rows_changed, have_envelopes_changed)
+
+    def discard_nodes(self, nodes: Set[int]) -> None:
+        """Delete the links that have one of `nodes` at either end."""
+        node = self._node
+        peers = set(range(len(node.plan.directory.nodes))) if node.plan.index in nodes else nodes
+        self.incoming.delete_links(node.incoming_links.keys() & peers)
+        self.outgoing.delete_links(node.outgoing_links.keys() & peers)
+
+    def close_link(self, link: IncomingLink | OutgoingLink) -> None:
+        if isinstance(link, IncomingLink):
+            self.incoming.close_link(link)
+        else:
+            self.outgoing.close_link(link)
+
+    def flush_links(self, now_s: float, read_time_s: float) -> float:
+        """Write what is queued. Return the delay until the next flush, which is infinite if nothing is left."""
+        delay_s = self.outgoing.flush_links(now_s, read_time_s)
+        if self._node.pending_outboxes and not self.incoming.flush_outboxes():
+            return 0.0
+        return delay_s
+
+    def handle_own_stall(self, stall_s: float) -> None:
+        """The node did not run for `stall_s`, so that time says nothing about its peers."""
+        self.incoming.handle_own_stall(stall_s)
+        self.outgoing.handle_own_stall(stall_s)
+
+    def check_links(self, now_s: float) -> bool:
+        """Return whether any link requires another check."""
+        is_check_required = self.incoming.check_links(now_s)
+        return self.outgoing.check_links(now_s) or is_check_required

@@ -1,0 +1,175 @@
+"""The links to children: following the plan, accepting, flushing, heartbeats and failure detection."""
+
+import math
+from collections.abc import Iterable
+
+from relaytree.node.core.forwarding import overdrafts, paced_subscriptions, rate_requests, replays
+from relaytree.node.core.links.shaper import TOKEN_WAIT_DURATION_S, Connection, Shaper
+from relaytree.node.core.state import NodeState, OutgoingLink
+from relaytree.node.core.subscriptions.downstream import DownstreamManager
+from relaytree.node.core.wire import (
+    MAX_FRAME_MESSAGE_SIZE,
+    LinkProtocolError,
+    MessageKind,
+    Ping,
+    decode_child_message,
+)
+from relaytree.node.interface import Buffer
+from relaytree.node.timing import CHILD_TIMEOUT_S, SUSPICION_TIMEOUT_S, UNPLANNED_CHILD_TIMEOUT_S
+
+# Less than a suspicion, a verdict and a release take together.
+_MAX_READ_AGE_S = 2 * SUSPICION_TIMEOUT_S
+
+
+class OutgoingLinkManager:
+    def __init__(self, node: NodeState, downstreams: DownstreamManager) -> None:
+        self._node, self._downstreams = node, downstreams
+        self.token_wait_end_s = 0.0  # Until this time, a frame probably waits for the tokens of a link.
+        self._epoch: int | None = None  # Until `handle_epoch` returns, the previous one.
+        # The bucket of a deleted link is kept, so that deleting and adding a link gives no second burst.
+        self._shapers: dict[int, Shaper] = {}
+
+    def handle_epoch(self, have_rows_changed: bool, have_envelopes_changed: bool) -> None:
+        node = self._node
+        if node.plan.epoch != (self._epoch or 0) + 1:  # A skipped epoch may have lowered any limit.
+            for link in node.outgoing_links.values():
+                link.is_balance_uncertain = link.has_been_connected
+        if have_rows_changed or have_envelopes_changed:
+            self._update_links(have_envelopes_changed)
+        for link in node.active_outgoing_links:
+            if link.deferred_prepares:
+                self._downstreams.resume_deferred_prepares(link)
+        self._epoch = node.plan.epoch
+
+    def can_accept_target(self, target: int, epoch: int) -> bool:
+        """Return whether the node may send to `target`, whose handshake names `epoch`."""
+        link = self._node.outgoing_links.get(target)
+        return link is not None and (self._node.plan.epoch or 0) >= epoch and link.row.limit_kbps > 0
+
+    def reserve_handshake_bytes(self, target: int, epoch: int, size: int) -> bool:
+        """Charge `size` bytes to the link, and return True, if `can_accept_target` holds and it has the tokens."""
+        if not self.can_accept_target(target, epoch):
+            return False
+        shaper = self._node.outgoing_links[target].shaper
+        if shaper.bucket.refill_tokens(self._node.clock()) < size:
+            return False
+        shaper.charge_bytes(size)
+        return True
+
+    def attach_target(self, target: int, epoch: int, connection: Connection) -> OutgoingLink | None:
+        """Take an authenticated connection. Return the link, or None if the connection is closed."""
+        if not self.can_accept_target(target, epoch):
+            connection.close()
+            return None
+        link = self._node.outgoing_links[target]
+        self.close_link(link)
+        link.shaper.set_connection(connection)
+        if link.is_balance_uncertain:
+            link.shaper.bucket.tokens = min(0.0, link.shaper.bucket.refill_tokens(self._node.clock()))
+        link.has_been_connected, link.is_balance_uncertain = True, False
+        link.receive_time_s = self._node.clock()
+        return link
+
+    def close_link(self, link: OutgoingLink) -> None:
+        for downstream in list(link.downstreams.values()):
+            self._downstreams.close_downstream(downstream)
+        if link.shaper.connection is not None:
+            link.shaper.connection.close()
+        link.reset_connection()
+        self._node.active_outgoing_links.pop(link, None)
+
+    def delete_links(self, targets: Iterable[int]) -> None:
+        for target in targets:
+            link = self._node.outgoing_links.pop(target)
+            self.close_link(link)
+            link.shaper.set_rate(0)
+            self._node.deleted_link_sent_bytes += link.shaper.sent_bytes
+
+    def receive_from_target(self, link: OutgoingLink, data: Buffer, offset: int, end: int, now_s: float) -> None:
+        """Handle the bytes `data[offset:end]`, which must never change. Raises `LinkProtocolError`."""
+        link.receive_time_s = now_s
+        self._node.active_outgoing_links[link] = None
+        while offset < end:
+            if not link.parser.missing_size and data[offset] != MessageKind.CONTROL:
+                raise LinkProtocolError(f"a child sent a message of kind {data[offset]}; expected a control message")
+            encoded_message, offset = link.parser.read_message(data, offset, end)
+            if encoded_message is not None:
+                message = decode_child_message(encoded_message)
+                if isinstance(message, Ping) and link.shaper.connection is not None:
+                    link.shaper.connection.confirm_consumption(message.received_size)
+                self._downstreams.handle_message(link, message)
+
+    def _update_links(self, have_envelopes_changed: bool) -> None:
+        node = self._node
+        rows, links = node.plan.outgoing_links, node.outgoing_links
+        self.delete_links([target for target in links if target not in rows])
+        for target, row in rows.items():
+            if target not in links:
+                if target not in self._shapers:
+                    self._shapers[target] = Shaper(node.clock, is_new_link=self._epoch is not None)
+                links[target] = OutgoingLink(target, row, self._shapers[target])
+                links[target].shaper.set_rate(row.limit_kbps)
+            link = links[target]
+            if link.has_been_connected and row.limit_kbps < link.row.limit_kbps:
+                link.is_balance_uncertain = True
+            if row is not link.row or have_envelopes_changed:
+                self._downstreams.apply_row(link, row, have_envelopes_changed)
+
+    def flush_links(self, now_s: float, read_time_s: float) -> float:
+        """Write what is queued. Return the delay until the next flush, which is infinite if nothing is left.
+
+        `read_time_s` is when the connections were read. After a pause since then, they must be read again first,
+        because a link that its target has closed may have lost its reservation.
+        """
+        delay_s, clock, deadline_s = math.inf, self._node.clock, read_time_s + _MAX_READ_AGE_S
+        for link in self._node.active_outgoing_links:
+            shaper = link.shaper
+            if link.paced_queues:
+                delay_s = min(delay_s, paced_subscriptions.release_messages(self._node, link, now_s))
+            if link.overdrafts:
+                delay_s = min(delay_s, overdrafts.release_messages(self._node, link, now_s))
+            if link.deferred_frames.deferrals or link.deferred_frames.size_bytes:
+                delay_s = min(delay_s, replays.release_live_frames(self._node, link, now_s))
+            if shaper.queue or shaper.has_backlog:
+                # The child measures its lag by them, so requested frames without one would look like a queue.
+                if link.heartbeat_time_s <= now_s and (shaper.queue or not shaper.backlog_bytes):
+                    shaper.queue.insert(0, self._node.create_heartbeat(link))
+                if clock() > deadline_s:
+                    return 0.0
+                link_delay_s = shaper.flush(now_s)
+                if shaper.backlog_bytes:
+                    self.token_wait_end_s = now_s + TOKEN_WAIT_DURATION_S
+                if link_delay_s < delay_s:
+                    delay_s = link_delay_s
+        return delay_s
+
+    def handle_own_stall(self, stall_s: float) -> None:
+        now_s = self._node.clock()
+        for link in self._node.active_outgoing_links:
+            link.receive_time_s = min(now_s, link.receive_time_s + stall_s)
+
+    def check_links(self, now_s: float) -> bool:
+        """Send heartbeats and detect silence. Return whether any link requires another check."""
+        for link in list(self._node.active_outgoing_links):
+            self._check_link(link, now_s)
+        return bool(self._node.active_outgoing_links)
+
+    def _check_link(self, link: OutgoingLink, now_s: float) -> None:
+        shaper = link.shaper
+        is_drained = not (shaper.queue or shaper.backlog_bytes)
+        timeout_s = CHILD_TIMEOUT_S if link.row.limit_kbps else UNPLANNED_CHILD_TIMEOUT_S
+        if is_drained and not link.downstreams and not link.deferred_prepares:
+            del self._node.active_outgoing_links[link]
+            link.withdraw_rate_request()
+        elif link.receive_time_s < now_s - timeout_s or (
+            shaper.backlog_bytes > shaper.bucket.rate * CHILD_TIMEOUT_S + MAX_FRAME_MESSAGE_SIZE
+        ):
+            self._node.counters.link_failure_count += 1
+            self.close_link(link)
+        else:
+            if link.paced_queues:
+                paced_subscriptions.check_queues(self._node, link, now_s)
+            rate_requests.check_backlog(self._node, link, now_s)
+            if link.heartbeats.is_heartbeat_due(now_s, shaper.sent_bytes) and shaper.connection is not None:
+                shaper.queue.append(self._node.create_heartbeat(link))
+                link.heartbeats.ignore_bytes(shaper.connection.compute_wire_size(len(shaper.queue[-1])))

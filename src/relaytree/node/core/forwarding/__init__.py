@@ -1,0 +1,1 @@
+"""The sending of live, paced and replayed frames on granted subscriptions."""

@@ -1,0 +1,256 @@
+"""Forwarding of frames and keepalives from parents to children and viewers."""
+
+from collections.abc import Iterable
+
+import msgspec
+
+from relaytree.model.records import KEYFRAME_FLAG, MAX_FRAME_SIZE_BYTES
+from relaytree.node.core.buffers.channel_table import NO_RECEIVERS, STAGE_SIZE, ChannelTable, Receivers
+from relaytree.node.core.buffers.fragments import PartialFrame
+from relaytree.node.core.buffers.paced_queue import PacingState
+from relaytree.node.core.forwarding import paced_subscriptions, replays, spare_rates
+from relaytree.node.core.forwarding.stale_frames import check_frame_staleness
+from relaytree.node.core.state import Channel, Downstream, IncomingLink, NodeState, Upstream
+from relaytree.node.core.wire import (
+    EXCESS_WATERMARK,
+    FRAGMENT_RANGE,
+    FRAME_HEADER_SIZE,
+    FRAME_ROUTING_HEADER,
+    Keepalive,
+    KeepaliveKind,
+    MessageKind,
+    encode_fragment,
+    replace_watermark,
+)
+from relaytree.node.interface import Buffer
+
+Read = tuple[IncomingLink, Buffer, int, int]  # The link received the buffer's bytes from an offset to an end.
+
+_unpack_header = FRAME_ROUTING_HEADER.unpack_from
+
+
+def forward_steady_frames(table: ChannelTable, reads: Iterable[Read]) -> Read | None:
+    """The hot path: forward live frames of steady channels. At any other message, return the rest of its read.
+
+    A steady channel has one healthy upstream and no waiting request, so no state depends on its frames.
+    """
+    slots, sources, all_receivers = table.slots, table.steady_sources, table.receivers
+    last_sequences, watermarks, staged_positions = table.last_sequences, table.watermarks, table.staged_positions
+    channel_count, stage_mask = len(slots), STAGE_SIZE - 1
+    data: Buffer = b""
+    # The frames from `run_offset` to `offset` are not yet queued for `receivers`. A run can span adjacent reads.
+    receivers, run_offset, offset, position = NO_RECEIVERS, 0, 0, 0
+    for link, read_data, read_offset, end in reads:
+        if read_offset != offset or read_data is not data:
+            _queue_run(receivers, data, run_offset, offset)
+            receivers, data, offset, position = NO_RECEIVERS, read_data, read_offset, table.store_buffer(read_data)
+        source, last_offset = link.source, -1 if link.parser.missing_size else end - FRAME_HEADER_SIZE
+        while offset <= last_offset:
+            kind, index, watermark, flags, length, sequence = _unpack_header(data, offset)
+            frame_end = offset + FRAME_HEADER_SIZE + length
+            if kind or frame_end > end or index >= channel_count or length > MAX_FRAME_SIZE_BYTES:
+                break
+            slot = slots[index]
+            if sources[slot] != source or sequence != last_sequences[slot] + 1 or watermark < watermarks[slot]:
+                break
+            last_sequences[slot], watermarks[slot] = sequence, watermark
+            stage_index = sequence & stage_mask
+            staged_positions[slot * STAGE_SIZE + stage_index] = position + offset
+            if stage_index == stage_mask:
+                table.collect_tail(slot)
+            if flags and flags & KEYFRAME_FLAG:
+                table.keyframe_sequences[slot] = sequence
+            if all_receivers[slot] is not receivers:
+                if receivers.queues:  # `_queue_run`, without the cost of a call for each frame.
+                    run = data[run_offset:offset]
+                    for queue in receivers.queues:
+                        queue.append(run)
+                receivers, run_offset = all_receivers[slot], offset
+                if (listener := receivers.listener) is not None:
+                    frame = data[offset:frame_end]
+                    for queue in receivers.queues:
+                        queue.append(frame)
+                    receivers = NO_RECEIVERS
+                    listener.handle_frame(sequence, frame)
+            offset = frame_end
+        if offset < end:
+            _queue_run(receivers, data, run_offset, offset)
+            return link, data, offset, end
+    _queue_run(receivers, data, run_offset, offset)
+    return None
+
+
+def _queue_run(receivers: Receivers, data: Buffer, offset: int, end: int) -> None:
+    if receivers.queues:
+        run = data[offset:end]
+        for queue in receivers.queues:
+            queue.append(run)
+
+
+def receive_watermark(upstream: Upstream, watermark: int) -> None:
+    upstream.watermark = max(upstream.watermark, watermark)
+    if not upstream.channel.is_frozen:
+        upstream.channel.watermark = max(upstream.channel.watermark, watermark)
+
+
+def receive_fragment(node: NodeState, upstream: Upstream, fragment: bytes) -> None:
+    """Forward a live fragment at once, so that a large frame does not wait for its last byte again on each link."""
+    channel = upstream.channel
+    partial, frame = channel.assembler.add_fragment(fragment)
+    if fragment[0] != MessageKind.LIVE_FRAGMENT:
+        if frame is not None:
+            receive_background_frame(node, channel, frame)
+    elif frame is not None:
+        receive_live_frame(node, upstream, frame, partial)
+    elif partial is not None:
+        if not (partial.forwarded_size or channel.stale_times_us or _unpack_header(fragment)[5] in channel.buffer):
+            partial.receivers = frozenset(channel.get_granted_downstreams())
+        partial.forwarded_size = partial.received_size
+        forward_fragment(channel, partial, fragment)
+
+
+def forward_fragment(channel: Channel, partial: PartialFrame, fragment: bytes) -> None:
+    channel.forwarded_fragment = partial, fragment
+    for downstream in channel.downstreams.values():
+        if downstream in partial.receivers:
+            downstream.queue.append(fragment)
+
+
+def get_forwarded_size(channel: Channel) -> int:
+    """Return how many bytes of the channel's next frame the node has forwarded."""
+    if channel.forwarded_fragment is None:
+        return 0
+    partial, fragment = channel.forwarded_fragment
+    return partial.forwarded_size if _unpack_header(fragment)[5] == channel.buffer.last_sequence + 1 else 0
+
+
+def forward_earlier_fragments(downstream: Downstream) -> None:
+    """Give a new child the start of the next frame. As a whole, a large frame would block one link after the other."""
+    channel = downstream.channel
+    if channel.forwarded_fragment is not None and get_forwarded_size(channel):
+        partial, fragment = channel.forwarded_fragment
+        header = fragment[:FRAME_HEADER_SIZE] + FRAGMENT_RANGE.pack(0, partial.forwarded_size)
+        downstream.queue.append(b"".join((header, *partial.chunks)))
+        partial.receivers = {*partial.receivers, downstream}
+
+
+def receive_live_frame(node: NodeState, upstream: Upstream, frame: Buffer, partial: PartialFrame | None = None) -> None:
+    channel = upstream.channel
+    _, _, watermark, flags, _, sequence = _unpack_header(frame)
+    receive_watermark(upstream, watermark)
+    upstream.last_sequence = sequence
+    if channel.stale_times_us and check_frame_staleness(node, channel, frame):
+        frame = replace_watermark(frame, channel.index, EXCESS_WATERMARK)
+        if _store_frame(node, channel, sequence, frame, flags):
+            withhold_frame(node, channel, sequence, frame)
+        return
+    if watermark > channel.watermark:
+        frame = replace_watermark(frame, channel.index, channel.watermark)
+    if _store_frame(node, channel, sequence, frame, flags):
+        forward_live_frame(channel, sequence, frame, partial)
+
+
+def receive_background_frame(node: NodeState, channel: Channel, frame: Buffer) -> None:
+    """Take a low-priority frame. Its watermark is not the sender's, and does not raise this node's."""
+    _, _, _, flags, _, sequence = _unpack_header(frame)
+    if _store_frame(node, channel, sequence, frame, flags):
+        withhold_frame(node, channel, sequence, frame)
+
+
+def _store_frame(node: NodeState, channel: Channel, sequence: int, frame: Buffer, flags: int) -> bool:
+    last_sequence = channel.buffer.last_sequence
+    is_hole_changed = sequence > last_sequence + 1 or sequence == last_sequence or sequence + 1 in channel.buffer
+    if is_hole_changed or not channel.is_steady:  # Only the frames that open or close a hole matter.
+        node.mark_changed(channel)
+    is_new = channel.buffer.add_frame(sequence, frame, bool(flags & KEYFRAME_FLAG))
+    node.counters.duplicate_frame_count += not is_new
+    return is_new
+
+
+def forward_live_frame(channel: Channel, sequence: int, frame: Buffer, partial: PartialFrame | None = None) -> None:
+    """Forward `frame`. The children that have been sent its first fragments get only the rest."""
+    if partial is not None:
+        channel.forwarded_fragment = None
+    if partial is None or not partial.receivers:
+        for queue in channel.queues:
+            queue.append(frame)
+    else:
+        last_fragment = encode_fragment(MessageKind.LIVE_FRAGMENT, frame, partial.forwarded_size, len(frame))
+        for downstream in channel.get_granted_downstreams():
+            downstream.queue.append(last_fragment if downstream in partial.receivers else frame)
+    if channel.listener is not None:
+        channel.listener.handle_frame(sequence, frame)
+
+
+def withhold_frame(node: NodeState, channel: Channel, sequence: int, frame: Buffer) -> None:
+    """Give a buffered frame that must not travel live to the viewers, and to the children that request it."""
+    for downstream in channel.get_granted_downstreams():
+        replays.withhold_frame(node, downstream, sequence, frame)
+    if sequence == channel.buffer.last_sequence:
+        channel.is_notice_due = True
+        node.mark_changed(channel)
+    if channel.listener is not None:
+        channel.listener.handle_frame(sequence, frame)
+
+
+def create_keepalive(channel: Channel) -> Keepalive:
+    stream_state = channel.buffer.last_sequence, channel.has_publisher, channel.ended_sequence
+    keepalive = Keepalive(channel.index, channel.watermark, channel.keepalive_watermark, *stream_state)
+    keepalive.send_time_ms = channel.keepalive_time_ms
+    return keepalive
+
+
+def receive_channel_state(upstream: Upstream, state: Keepalive) -> bool:
+    """Adopt the content of a keepalive or a grant, and return whether it is newer than any before."""
+    channel = upstream.channel
+    receive_watermark(upstream, state.watermark)
+    channel.buffer.note_sequence(state.last_sequence)
+    if state.origin_watermark <= channel.keepalive_watermark:
+        return False
+    channel.keepalive_watermark, channel.has_publisher = state.origin_watermark, state.has_publisher
+    channel.ended_sequence = state.ended_sequence
+    channel.keepalive_time_ms = state.send_time_ms + upstream.link.clock.offset_ms
+    return True
+
+
+def receive_keepalive(node: NodeState, upstream: Upstream, keepalive: Keepalive) -> None:
+    channel = upstream.channel
+    if not channel.is_steady or channel.index in node.plan.former_trees:
+        node.mark_changed(channel)
+    if keepalive.wait_ms is not None:
+        state = PacingState(keepalive.wait_ms, keepalive.lag_ms, keepalive.requested_kbps)
+        _receive_pacing_notice(node, upstream, state, keepalive.kind is KeepaliveKind.IDLE)
+    elif receive_channel_state(upstream, keepalive):
+        keepalive = msgspec.structs.replace(keepalive, watermark=channel.watermark)
+        keepalive.send_time_ms = channel.keepalive_time_ms
+        if channel.pacing_state.is_delayed:  # The origin's request may have waited in a queue.
+            keepalive.requested_kbps = channel.pacing_state.requested_kbps
+            if keepalive.kind is KeepaliveKind.STALL:
+                keepalive.kind = KeepaliveKind.CATCH_UP
+        forward_keepalive(node, channel, keepalive)
+
+
+def _receive_pacing_notice(node: NodeState, upstream: Upstream, state: PacingState, is_idle: bool) -> None:
+    channel = upstream.channel
+    paced_subscriptions.collect_messages(channel, node.clock())
+    was_behind_origin, upstream.pacing_state = channel.is_behind_origin, state
+    if channel.is_behind_origin != was_behind_origin:
+        node.mark_changed(channel)
+    if upstream is channel.active:
+        spare_rates.record_poll(node, channel, state.requested_kbps, KeepaliveKind.CATCH_UP)
+        if channel.listener is not None:
+            channel.listener.set_pacing_wait(state.wait_ms)
+            if is_idle:
+                channel.listener.handle_keepalive(channel.buffer.last_sequence, channel.has_publisher, node.clock())
+
+
+def forward_keepalive(node: NodeState, channel: Channel, keepalive: Keepalive) -> None:
+    node.send_to_children(channel, keepalive)
+    spare_rates.record_poll(node, channel, keepalive.requested_kbps, keepalive.kind)
+    paced_subscriptions.record_takeover(node, channel, keepalive.kind is KeepaliveKind.TAKEOVER)
+    if channel.listener is not None and keepalive.is_failover_overdue:
+        channel.listener.handle_overdue_failover()
+    elif channel.listener is not None and keepalive.kind is KeepaliveKind.IDLE:
+        channel.listener.handle_keepalive(
+            keepalive.last_sequence, keepalive.has_publisher, keepalive.send_time_ms / 1000
+        )

@@ -1,0 +1,575 @@
+"""The forwarding core of a node. It performs no I/O, and reads the time only from the clock that it is given.
+
+A driver passes received bytes to `connections`, and then calls `process_events`, which sends what they caused.
+"""
+
+import math
+import random
+from array import array
+from collections import deque
+from collections.abc import Callable, Mapping, Set
+from operator import attrgetter
+
+from relaytree.model.node_plan import NO_NODE, NodePlan, NodeUpdate, StaleIndexes
+from relaytree.model.rate_requests import Purpose
+from relaytree.model.refusal import Refusal
+from relaytree.model.reports import NodeReport
+from relaytree.model.sizing import Descriptor
+from relaytree.node.core import reporting
+from relaytree.node.core.buffers.ranges import OPEN_END, FrameRange
+from relaytree.node.core.connections.operations import LinkManager
+from relaytree.node.core.forwarding import spare_rates
+from relaytree.node.core.links.shaper import Clock
+from relaytree.node.core.origin.origin import Origin
+from relaytree.node.core.origin.origin_switchover import OriginSwitchovers, has_former_tree_ended
+from relaytree.node.core.shortage.floors import FloorMonitor
+from relaytree.node.core.shortage.shedding import LoadShedder
+from relaytree.node.core.state import Channel, Environment, NodeState
+from relaytree.node.core.subscriptions import admission_probes, missing_frames, revocation
+from relaytree.node.core.subscriptions.downstream import DownstreamManager
+from relaytree.node.core.subscriptions.end_marks import has_end_mark
+from relaytree.node.core.subscriptions.retry_suppression import postpone_update, should_skip_epoch_retry
+from relaytree.node.core.subscriptions.upstream import UpstreamManager
+from relaytree.node.core.wire import PathState
+from relaytree.node.interface import Buffer, ChannelListener, FrameSource, NodeStatus
+from relaytree.node.origin_clocks import OriginClocks
+from relaytree.node.timing import (
+    ADMISSION_TIMEOUT_S,
+    CHECK_INTERVAL_S,
+    HEARTBEAT_INTERVAL_S,
+    JOIN_REPORT_DELAY_S,
+    MAX_LAG_S,
+    PARENT_TIMEOUT_S,
+    PAUSE_RECOVERY_TIMEOUT_S,
+    REPAIR_DURATION_S,
+    STALL_TIMEOUT_S,
+)
+
+# Each check trims the replay buffers of a share of the channels, so that all are visited within this time.
+TRIM_INTERVAL_S = 2.0
+# A check runs up to this much early if the node is awake anyway, which saves a wake-up.
+CHECK_ADVANCE_S = 0.3 * CHECK_INTERVAL_S
+# A check that is later than this means that the process was not running.
+STALL_THRESHOLD_S = 0.6 * CHECK_INTERVAL_S
+
+_get_viewer_count = attrgetter("total_viewer_count")
+
+
+class ForwardingCore:
+    """Implements `interface.DataPlane`, except for `probe_peer`."""
+
+    def __init__(self, name: str, clock: Clock, environment: Environment, generator: random.Random) -> None:
+        self.state = node = NodeState(name, clock, environment, generator)
+        self._origin = Origin(node)
+        self.switchovers = OriginSwitchovers(node, self._origin)
+        self._upstreams = UpstreamManager(node)
+        self._downstreams = DownstreamManager(node, self._origin, self._upstreams)
+        self.links = LinkManager(node, self._upstreams, self._downstreams)
+        self._floors = FloorMonitor(node)
+        self._check_time_s = math.inf
+        self._running_time_s = math.inf  # The node has stalled if it finds the clock far past this time.
+        self._pause_end_s = math.inf  # Of a stall that has closed the connections, until its streams are checked.
+        self._trim_order: deque[Channel] = deque()
+        self._shedder = LoadShedder(node, self._upstreams, self._downstreams)
+        self._poll_time_s = self._poll_interval_s = math.inf  # The interval is the shortest since the last check.
+        self._changed_viewer_counts: dict[int, int] = {}
+        self._origin_change_times_s: dict[int, float] = {}  # By channel.
+        node.plan.stale_index_callbacks.append(self._discard_indexes)
+
+    # The driver's methods.
+
+    def observe_time(self) -> float:
+        """Return the time. Call this before passing on received bytes, which are stale after a long pause."""
+        now_s = self.state.clock()
+        if now_s > self._running_time_s + STALL_THRESHOLD_S:
+            self.links.handle_own_stall(now_s - self._running_time_s)
+            self._origin.handle_own_stall(now_s - self._running_time_s + CHECK_INTERVAL_S)
+            self.state.overload.record_stall(now_s - self._running_time_s, now_s)
+            if now_s > self._running_time_s + PARENT_TIMEOUT_S:
+                self._pause_end_s = now_s
+            self._running_time_s = now_s
+        return now_s
+
+    def process_events(self) -> float:
+        """Act on everything since the last call, and write to the connections. Return the time of the next call."""
+        node, now_s = self.state, self.observe_time()
+        self._poll_interval_s, self._poll_time_s = min(self._poll_interval_s, now_s - self._poll_time_s), now_s
+        if now_s >= self._check_time_s - CHECK_ADVANCE_S:
+            self._run_checks(now_s)
+        if self.links.incoming.reconnect_times_s:
+            self.links.incoming.reconnect_due_links(now_s)
+        if node.due_spare_polls:
+            spare_rates.answer_polls(node, now_s)
+        release_delay_s = self._origin.release_waiting_frames(now_s)
+        while node.changed_channels:
+            channels, node.changed_channels = node.changed_channels, {}
+            for channel in sorted(channels, key=_get_viewer_count, reverse=True):  # The most watched ask first.
+                if node.channels.get(channel.index) is channel:
+                    self._update_channel(channel, now_s)
+        flush_delay_s = min(self.links.flush_links(node.clock(), read_time_s=now_s), release_delay_s)
+        if self._check_time_s == math.inf and (node.channels or node.active_outgoing_links or self._may_be_origin()):
+            self._check_time_s = self._running_time_s = now_s + CHECK_INTERVAL_S
+        return min(now_s + flush_delay_s, self._check_time_s, *self.links.incoming.reconnect_times_s.values())
+
+    def is_awaiting_answer(self) -> bool:
+        """Return whether a child waits for the answer to a request. A long tick would delay it on every hop."""
+        return any(channel.waiting_downstreams for channel in self.state.channel_deadlines_s)
+
+    def is_awaiting_tokens(self) -> bool:
+        """Return whether a frame waits for a token bucket, here or at a parent. A long tick would delay it twice."""
+        return bool(self.links.incoming.partial_links) or self.state.clock() < self.links.token_wait_end_s
+
+    def start_draining(self) -> None:
+        self.state.is_draining = True
+        self.state.report_callback()
+
+    def count_supplied_children(self) -> int:
+        """Return the child subscriptions, without those of channels that every parent has failed to provide."""
+        return sum(len(channel.downstreams) for channel in self.state.channels.values() if not channel.is_blocked)
+
+    def count_child_subscriptions(self) -> int:
+        return sum(len(link.downstreams) for link in self.state.active_outgoing_links)
+
+    # DataPlane.
+
+    @property
+    def plan(self) -> NodePlan:
+        return self.state.plan
+
+    @property
+    def incarnation(self) -> int:
+        return self.state.incarnation
+
+    def is_ready(self) -> bool:
+        return not self._may_be_origin() or self._origin.is_started()
+
+    def is_draining(self) -> bool:
+        return self.state.is_draining or self.plan.is_drained
+
+    def get_status(self) -> NodeStatus:
+        return reporting.create_status(self.state, self.is_draining())
+
+    def watch_channel(self, channel: int, listener: ChannelListener) -> None:
+        state = self.state.get_or_create_channel(channel)
+        if state.is_origin:
+            self._origin.start_channel(state)
+        state.watcher, state.listener, state.notified_refusal = listener, None, None
+        state.watch_time_s = self.state.clock()
+        self._schedule_update(state)
+
+    def unwatch_channel(self, channel: int) -> None:
+        state = self.state.channels.get(channel)
+        if state is not None:
+            self.set_viewer_count(channel, 0)
+            state.watcher = state.listener = None
+            self._schedule_update(state)
+
+    def set_viewer_count(self, channel: int, viewer_count: int) -> None:
+        state = self.state.channels[channel]
+        if viewer_count != state.viewer_count:
+            state.viewer_count = self._changed_viewer_counts[channel] = viewer_count
+            self.state.note_viewer_count(state)
+
+    def get_buffered_frames(self, channel: int) -> Mapping[int, Buffer]:
+        return self.state.channels[channel].buffer
+
+    def is_newest_sequence(self, channel: int, sequence: int) -> bool:
+        state = self.state.channels[channel]
+        return state.is_healthy and state.loss_time_s is None and sequence >= state.buffer.last_sequence
+
+    def is_catching_up(self, channel: int) -> bool:
+        state = self.state.channels[channel]
+        poll = self.state.spare_polls.get(state)
+        has_backlog = poll is not None and self.state.clock() < poll.backlog_time_s + 2 * spare_rates.POLL_INTERVAL_S
+        return has_backlog or state.pacing_state.is_delayed
+
+    def is_frame_demoted(self, channel: int, sequence: int) -> bool:
+        return self.state.channels[channel].buffer.is_frame_demoted(sequence)
+
+    def find_contiguous_start(self, channel: int, last_sequence: int) -> int:
+        return self.state.channels[channel].buffer.find_contiguous_start(last_sequence)
+
+    def get_keyframe_sequence(self, channel: int) -> int | None:
+        state = self.state.channels[channel]
+        sequence = state.buffer.keyframe_sequence or 0
+        is_available = sequence >= state.buffer.replay_limit or sequence in state.buffer
+        return sequence if is_available and sequence > state.ended_sequence else None
+
+    def get_replay_limit(self, channel: int) -> int:
+        return self.state.channels[channel].buffer.replay_limit
+
+    def find_expiry_time_s(self, channel: int, sequence: int) -> float | None:
+        return self.state.channels[channel].buffer.select_expiry_history().find_expiry_time_s(sequence)
+
+    def find_retained_sequences(self, channel: int) -> range:
+        return range(*self.state.channels[channel].buffer.find_retained_range() or (0, 0))
+
+    def get_announced_times_us(self, channel: int) -> Mapping[int, int]:
+        return self.state.channels[channel].buffer.announced_times_us
+
+    def get_origin_clocks(self, channel: int) -> OriginClocks:
+        return self.state.channels[channel].clocks
+
+    def get_handover_time_s(self, channel: int) -> float:
+        return self._origin_change_times_s.get(channel, self.state.clock())
+
+    def request_replay(self, channel: int, first_sequence: int, purpose: Purpose) -> None:
+        state, now_s = self.state.channels[channel], self.state.clock()
+        frame_range = FrameRange(first_sequence, OPEN_END, purpose, now_s + ADMISSION_TIMEOUT_S)
+        missing_frames.require_frames(state, frame_range, now_s)
+        self._schedule_update(state)
+
+    def get_overload(self, channel: int | None = None) -> Refusal | None:
+        overload, now_s = self.state.overload, self.state.clock()
+        if channel is None:
+            return overload.get_recent_refusal(now_s)
+        state = self.state.channels[channel]
+        if state.admission_state:
+            return admission_probes.describe_probe(self.state)
+        return state.overload or revocation.check_path_delay(self.state, state)
+
+    def get_present_overload(self) -> Refusal | None:
+        return self.state.overload.get_refusal(self.state.clock())
+
+    def get_loss_cause(self, channel: int) -> Refusal | None:
+        node, now_s = self.state, self.state.clock()
+        if now_s < node.channels[channel].displacement_end_s:
+            return node.channels[channel].displacement
+        if not (node.channels[channel].is_path_slow(now_s) or node.overload.is_ingress_limited(now_s)):
+            return self.get_overload(channel)
+        message = f"a node or link on the path to {self.plan.name} delays frames by over {1000 * MAX_LAG_S:.0f} ms"
+        return self.get_overload(channel) or Refusal("capacity", message)
+
+    def get_failure_time_s(self, channel: int) -> float:
+        # A slowdown begins before the loss that it causes.
+        return -math.inf if self.get_loss_cause(channel) else self.state.channels[channel].failure_time_s
+
+    def get_path_delay_s(self, channel: int) -> float:
+        state = self.state.channels[channel]
+        return (state.delay_ms + state.excess_delay_ms) / 1000
+
+    def check_measured_delay(self, channel: int) -> Refusal | None:
+        state = self.state.channels[channel]
+        return revocation.check_path_delay(self.state, state, state.excess_delay_ms)
+
+    def set_publisher_state(self, channel: int, has_publisher: bool) -> None:
+        self.observe_time()
+        self._origin.set_publisher_state(channel, has_publisher)
+        self.state.environment.schedule_processing()
+
+    def publish_frame(
+        self, channel: int, payload: Buffer, flags: int, origin_time_us: int, source: FrameSource | None = None
+    ) -> int | Refusal:
+        self.observe_time()
+        self.state.environment.schedule_processing()
+        return self._origin.publish_frame(channel, payload, flags, origin_time_us, source)
+
+    def can_drain_backlog(self, channel: int, size_bytes: int) -> bool:
+        return spare_rates.can_drain_backlog(self.state, self.state.get_or_create_channel(channel), size_bytes)
+
+    def discard_waiting_frames(self, channel: int, source: FrameSource) -> None:
+        self._origin.discard_waiting_frames(channel, source)
+
+    def report_input(self, channel: int, descriptor: Descriptor, is_flowing: bool) -> None:
+        self._origin.report_input(channel, descriptor, is_flowing)
+
+    def get_standby_channels(self) -> Set[int]:
+        """Return the channels that this origin could continue for another one."""
+        return frozenset() if self.state.is_draining or self.plan.is_origin_closed else self._origin.flowing_channels
+
+    def set_standby_channels(self, origin: int, channels: Set[int]) -> None:
+        self._origin.set_standby_channels(origin, channels)
+
+    def mark_origin_unreachable(self, origin: int) -> None:
+        self._origin.unreachable_origins.add(origin)
+
+    def apply_update(self, update: NodeUpdate) -> None:
+        node, plan = self.state, self.plan
+        assignments = {
+            index: plan.get_assignment(index) for index in update.origin_assignments if index in node.channels
+        }
+        for index, assignment in update.origin_assignments.items():
+            if assignment.last_sequence:
+                self._origin_change_times_s.setdefault(index, node.clock())
+            else:
+                self._origin_change_times_s.pop(index, None)
+        plan.apply_update(update)
+        node.epoch_time_s = node.clock()
+        node.environment.record_event("epoch_adopted", epoch=update.epoch, epoch_hash=update.epoch_hash)
+        have_envelopes_changed = bool(update.descriptors) or update.directory is not None or update.base_epoch is None
+        self._update_former_trees(update)
+        for index, assignment in assignments.items():
+            if index in node.channels and plan.get_assignment(index).epoch > assignment.epoch:
+                self._change_origin(node.channels[index], former_origin=assignment.node)
+        for channel in self._select_affected_channels(update):
+            self._apply_route(channel)
+        for link in node.incoming_links.values() if have_envelopes_changed else ():
+            for index, upstream in link.upstreams.items():
+                upstream.rate_kbps = plan.get_descriptor(index).mean_kbps
+        self.links.handle_epoch(bool(update.links), have_envelopes_changed)
+        self._origin.handle_epoch(update)
+        self.switchovers.handle_epoch(update.origin_assignments)
+        node.due_spare_polls |= {channel: None for channel, poll in node.spare_polls.items() if poll.requested_kbps}
+        # The planner revokes an envelope that an unreported join cannot carry, and withdraws its refusal of one.
+        if update.links or update.descriptors or update.refusals or plan.assignment_conflicts:
+            node.report_callback()
+        node.environment.schedule_processing()
+
+    def create_report(self, is_snapshot: bool) -> NodeReport:
+        report = reporting.create_report(self.state, is_snapshot)
+        if not is_snapshot:
+            report.viewer_counts = self._changed_viewer_counts
+        self._changed_viewer_counts = {}
+        self._origin.complete_report(report)
+        self.switchovers.complete_report(report)
+        report.floor_kbps = self._floors.get_floors_kbps()
+        report.shed_sources = self._shedder.list_shed_sources(self.state.clock())
+        report.conflicting_channels = tuple(self.plan.assignment_conflicts)
+        report.child_subscription_count = self.count_child_subscriptions()
+        return report
+
+    def set_report_callback(self, callback: Callable[[], None]) -> None:
+        self.state.report_callback = callback
+
+    def set_leader_contact(self, has_leader: bool) -> None:
+        if has_leader != self.state.has_leader:
+            self.state.has_leader = has_leader
+            for index in sorted(self.plan.refusals.keys() & self.state.channels.keys()):
+                self._schedule_update(self.state.channels[index])
+
+    # Channel updates.
+
+    def _schedule_update(self, channel: Channel) -> None:
+        self.state.mark_changed(channel)
+        self.state.environment.schedule_processing()
+
+    def _discard_indexes(self, stale: StaleIndexes) -> None:
+        """The viewers and publishers of `stale.channels` have already been ended."""
+        node = self.state
+        self.links.discard_nodes(stale.nodes)
+        self._origin.discard_indexes(stale)
+        for index, refusal in stale.channels.items():
+            self._changed_viewer_counts.pop(index, None)
+            if (channel := node.channels.get(index)) is not None:
+                for downstream in list(channel.downstreams.values()):
+                    self._downstreams.refuse_downstream(downstream, Refusal("unreachable", refusal.message))
+                self._release_channel(channel)
+                node.changed_channels.pop(channel, None)
+                node.off_primary_channels.pop(channel, None)
+                node.channel_deadlines_s.pop(channel, None)
+
+    def _select_affected_channels(self, update: NodeUpdate) -> list[Channel]:
+        node, site = self.state, update.site
+        if update.directory is not None or (
+            site is not None and (site.channels is None or site.local_trees is not None)
+        ):
+            return list(node.channels.values())
+        indexes = array("H", b"" if site is None else site.channels or b"")
+        indexes.extend(self.plan.refusals if update.is_topology_changing else update.refusals)
+        return [*node.off_primary_channels, *(node.channels[index] for index in indexes if index in node.channels)]
+
+    def _apply_route(self, channel: Channel) -> None:
+        definition = self.plan.directory.channels[channel.index]
+        if definition.is_removed:
+            for downstream in list(channel.downstreams.values()):
+                self._downstreams.refuse_downstream(
+                    downstream, Refusal("unreachable", f"{definition.name} was removed")
+                )
+        is_late = revocation.check_path_delay(self.state, channel) is not None
+        if self.plan.is_channel_revoked(channel.index) and self.plan.refusals[channel.index].reason != "delay":
+            if channel.is_healthy:
+                channel.displacement = self.plan.refusals[channel.index]
+                channel.displacement_end_s = self.state.clock() + STALL_TIMEOUT_S
+            for upstream in channel.get_upstreams():
+                self._upstreams.fail_upstream(upstream, self.plan.refusals[channel.index])
+        parents = self.plan.get_parents(channel.index)
+        if parents == channel.parents and should_skip_epoch_retry(self.state, channel):
+            return
+        if parents != channel.parents or channel.is_detoured or not channel.is_healthy:
+            self._upstreams.set_parents(channel, parents)
+        elif is_late or channel.index in self.plan.refusals or channel.revocation_time_s < math.inf:
+            self.state.mark_changed(channel)
+
+    def _update_former_trees(self, update: NodeUpdate) -> None:
+        """The epoch that completes a switchover can overtake the last frames, for which an edge keeps waiting."""
+        for index in sorted(self.plan.former_trees.keys() & update.origin_assignments.keys()):
+            if (channel := self.state.channels.get(index)) is not None and not channel.is_origin:
+                self.state.mark_changed(channel)
+            elif update.origin_assignments[index].switchover is None:
+                self.plan.leave_former_tree(index)
+
+    def _follow_switchover(self, channel: Channel, now_s: float) -> None:
+        node, former_tree = self.state, self.plan.former_trees[channel.index]
+        if has_former_tree_ended(node, channel, now_s):
+            final_sequence = channel.buffer.last_sequence if has_end_mark(node, channel) else None
+            self.plan.leave_former_tree(channel.index, final_sequence)
+            self._change_origin(channel, former_tree.assignment.node)
+            self._apply_route(channel)
+        elif channel.path_state is PathState.FAILED and former_tree.parents is not None:
+            self.plan.former_trees[channel.index] = former_tree._replace(parents=None)
+            self._apply_route(channel)
+
+    def _change_origin(self, channel: Channel, former_origin: int) -> None:
+        if not channel.is_origin:
+            self._upstreams.leave_former_origin(channel, former_origin)
+            if channel.active is None:  # A shortage on the former path must not turn the failover's gap into an end.
+                channel.overload, channel.is_shed, channel.slow_path_time_s = None, False, -math.inf
+        elif self.plan.get_assignment(channel.index).node != self.plan.index:
+            refusal = Refusal("unreachable", f"{self.plan.name} is no longer the active origin")
+            for downstream in list(channel.downstreams.values()):
+                self._downstreams.refuse_downstream(downstream, refusal)
+
+    def _may_be_origin(self) -> bool:
+        """An idle origin runs checks too, because they detect a stall, during which a publisher may start."""
+        plan = self.plan
+        return plan.epoch is None or plan.directory.nodes[plan.index].role == "origin"
+
+    def _run_checks(self, now_s: float) -> None:
+        node = self.state
+        is_check_required = self.links.check_links(now_s) or bool(node.channels) or self._may_be_origin()
+        self._check_time_s = self._running_time_s = now_s + CHECK_INTERVAL_S if is_check_required else math.inf
+        self._origin.send_due_keepalives(now_s)
+        self.switchovers.stop_due_channels(now_s)
+        self.switchovers.repeat_end_marks(now_s)
+        spare_rates.expire_polls(node, now_s)
+        self._floors.check_links(now_s)
+        for channel, deadline_s in node.channel_deadlines_s.items():
+            if deadline_s <= now_s:
+                node.mark_changed(channel)
+        if now_s >= self._pause_end_s + PAUSE_RECOVERY_TIMEOUT_S:
+            self._end_paused_streams()
+        node.channel_table.expire_frames(now_s)
+        # A process with a CPU quota runs once in each period of 100 ms, even if it keeps up.
+        self._shedder.check_load(max(0.0, self._poll_interval_s - HEARTBEAT_INTERVAL_S), now_s)
+        self._poll_interval_s = math.inf
+        if not self._trim_order:
+            self._trim_order.extend(node.channels.values())
+        share = math.ceil(len(node.channels) * CHECK_INTERVAL_S / TRIM_INTERVAL_S) or len(self._trim_order)
+        for _ in range(min(share, len(self._trim_order))):
+            self._trim_order.popleft().buffer.trim_positions()
+
+    def _end_paused_streams(self) -> None:
+        pause_end_s, self._pause_end_s = self._pause_end_s, math.inf
+        message = f"{self.plan.name} was paused, and has found no parent within {PAUSE_RECOVERY_TIMEOUT_S:g} s"
+        for channel in list(self.state.channels.values()):
+            is_lost = channel.loss_time_s is not None and channel.loss_time_s < pause_end_s and not channel.is_healthy
+            if is_lost and channel.listener is not None:
+                channel.listener.handle_end(Refusal("unreachable", message))
+
+    def _update_channel(self, channel: Channel, now_s: float) -> None:
+        node = self.state
+        if channel.index in node.plan.former_trees and not channel.is_origin:
+            self._follow_switchover(channel, now_s)
+        channel.leave_hot_path()
+        node.channel_deadlines_s.pop(channel, None)
+        node.off_primary_channels.pop(channel, None)
+        if channel.is_origin:
+            channel.buffer.take_new_holes()
+            self._downstreams.notify_children(channel, PathState.HEALTHY, is_forced=False)
+        elif channel.watcher is None and not channel.downstreams:
+            self._release_channel(channel)
+            return
+        elif (refusal := revocation.update_revocation(node, channel, now_s)) is not None:
+            channel.refusal = refusal
+            self._end_receivers(channel, refusal, is_overload=False)
+            return
+        else:
+            path_state = self._upstreams.update_upstreams(channel, now_s)
+            if channel.is_shed and channel.active is None and self._is_end_due(channel, now_s):
+                assert channel.overload is not None
+                self._end_receivers(channel, channel.overload, is_overload=True)
+            self._downstreams.notify_children(channel, path_state, is_forced=self._catch_up_watermark(channel))
+            if now_s >= channel.slowdown_deadline_s:
+                self._apply_slowdown_deadline(channel)
+            deadline_s = postpone_update(node, channel, self._upstreams.get_deadline_s(channel, now_s))
+            deadline_s = min(deadline_s, channel.revocation_time_s, channel.slowdown_deadline_s)
+            if deadline_s < math.inf:
+                node.channel_deadlines_s[channel] = deadline_s
+        self._downstreams.answer_requests(channel)
+        active = channel.active
+        if active is not None:
+            self._shedder.record_upstream(active)
+            is_detoured = active.link.source != channel.parents[0]
+            if is_detoured != channel.is_detoured and channel.candidate is None:
+                node.report_callback()  # The end of a detour acknowledges a move.
+            channel.is_detoured = is_detoured
+        if channel.is_detoured or not channel.is_healthy:
+            node.off_primary_channels[channel] = None
+        self._notify_watcher(channel)
+        self._report_slow_join(channel, now_s)
+        is_settled = not (channel.is_frozen or channel.waiting_downstreams or channel.stale_times_us)
+        if active is not None and active.is_healthy and is_settled and channel not in node.changed_channels:
+            slot = channel.buffer.slot
+            node.channel_table.set_steady_source(slot, active.link.source, channel.queues, channel.listener)
+
+    def _report_slow_join(self, channel: Channel, now_s: float) -> None:
+        """Without a link from the primary parent, an early epoch would replace the headroom with a slow handshake."""
+        candidate = channel.candidate
+        if channel.watcher is None or channel.listener is not None:
+            channel.is_join_slow = False
+        elif candidate is not None and candidate.link.source == channel.parents[0] and not channel.is_join_slow:
+            round_trip_s = 2 * candidate.link.row.fixed_delay_ms / 1000
+            if max(now_s - channel.watch_time_s, round_trip_s) >= JOIN_REPORT_DELAY_S:
+                channel.is_join_slow = True
+                self.state.report_callback()
+
+    def _is_end_due(self, channel: Channel, now_s: float) -> bool:
+        """Running streams wait for another route, or for the capacity to return."""
+        overload = self.state.overload
+        if overload.is_ingress_limited(now_s) and overload.ingress.queue_duration_s > REPAIR_DURATION_S:
+            return True  # The shortage has lasted, and no route avoids this node.
+        return channel.loss_time_s is None or now_s >= channel.loss_time_s + REPAIR_DURATION_S
+
+    def _apply_slowdown_deadline(self, channel: Channel) -> None:
+        """The stall timeout counts from the last live frame, which a growing queue delivers long after its start."""
+        active, candidate = channel.active, channel.candidate
+        if (candidate and candidate.is_repair) or (active and active.path_state is PathState.LOST):
+            return
+        is_gap_due = channel.is_healthy and channel.slowdown_deadline_s <= channel.slowdown_start_s + STALL_TIMEOUT_S
+        channel.slowdown_deadline_s = math.inf
+        if channel.listener is not None:
+            channel.listener.handle_slowdown_deadline(self.get_loss_cause(channel.index), is_gap_due)
+
+    def _end_receivers(self, channel: Channel, refusal: Refusal, is_overload: bool) -> None:
+        """No parent provides a channel that was shed or revoked. What requests it from now on is a join."""
+        listener = channel.listener
+        for upstream in reversed(channel.get_upstreams()):
+            self._upstreams.close_upstream(upstream)
+            self.state.mark_changed(channel)
+        channel.listener = channel.loss_time_s = None
+        channel.is_shed, channel.last_parent, channel.missing_ranges = False, NO_NODE, []
+        for downstream in list(channel.downstreams.values()):
+            self._downstreams.refuse_downstream(downstream, refusal, is_overload)
+        if listener is not None:
+            listener.handle_end(refusal)
+
+    def _release_channel(self, channel: Channel) -> None:
+        active = channel.active
+        if active is not None and active.is_repair and self.check_measured_delay(channel.index):
+            self.state.shed_repair_epochs[channel.index] = self.plan.epoch  # A queue has ended its streams.
+        for upstream in channel.get_upstreams():
+            self._upstreams.close_upstream(upstream)
+        if channel.is_detoured:
+            self.state.report_callback()
+        del self.state.channels[channel.index]
+        channel.buffer.release_slot()
+
+    def _catch_up_watermark(self, channel: Channel) -> bool:
+        """Return whether the watermark rose to one that arrived in a notice, or while the channel was frozen."""
+        if channel.active is None or channel.is_frozen or channel.active.watermark <= channel.watermark:
+            return False
+        channel.watermark = channel.active.watermark
+        return True
+
+    def _notify_watcher(self, channel: Channel) -> None:
+        if channel.watcher is not None:
+            channel.watcher.set_pacing_wait(channel.pacing_state.wait_ms)
+        if channel.watcher is not None and channel.is_healthy and channel.listener is None:
+            channel.listener = channel.watcher
+            channel.listener.handle_grant(channel.buffer.last_sequence)
+        # During a retry, `refusal` is only the first parent's answer.
+        if channel.watcher is not None and channel.is_blocked and channel.candidate is None:
+            refusal = self.plan.refusals.get(channel.index, channel.refusal)
+            if refusal is not None and refusal != channel.notified_refusal:
+                channel.notified_refusal = refusal
+                channel.watcher.handle_refusal(refusal)

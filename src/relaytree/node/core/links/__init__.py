@@ -1,0 +1,1 @@
+"""The handshake, parser, shaper and measurements of one link."""

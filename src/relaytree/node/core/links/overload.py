@@ -1,0 +1,124 @@
+"""What a node knows about its own shortage of CPU time or bandwidth."""
+
+import math
+from collections import deque
+from collections.abc import Hashable
+
+from relaytree.model.refusal import Refusal
+from relaytree.node.core.links.capacity import CapacityEstimator
+from relaytree.node.timing import (
+    AVOIDANCE_DURATION_S,
+    MAX_LAG_S,
+    PARENT_TIMEOUT_S,
+    RECOVERY_BOUND_S,
+    SUSPICION_TIMEOUT_S,
+)
+
+MAX_CPU_UTILIZATION = 0.9
+_STARVED_SHARE = 0.55
+_HOST_SATURATION_RETENTION_S = 2 * RECOVERY_BOUND_S
+
+
+class OverloadState:
+    def __init__(self, name: str) -> None:
+        self._name = name
+        self.ingress = CapacityEstimator()  # Of all incoming links together, and of the process that reads them.
+        self.ingress_limit_time_s = -math.inf  # When `ingress`, and not one link, was last found to be the bottleneck.
+        self.capacity_loss_time_s = -math.inf  # When that last removed a channel that had not just joined.
+        self.egress = CapacityEstimator()  # Of all outgoing links together.
+        self.stall_end_s = -math.inf
+        self._stalls: deque[tuple[float, float]] = deque(maxlen=4)  # The end and the duration.
+        self._busy_end_s = self._cpu_sample_time_s = -math.inf
+        self._cpu_time_s = 0.0
+        self._was_host_saturated, self._host_saturation_end_s = False, -math.inf
+        self._shortage_times_s: dict[Hashable, float] = {}  # Of the last two paths with a shortage, the latest last.
+        self._ingress_shortage_time_s = self._starvation_time_s = -math.inf
+        self._required_kbps = 0.0  # The highest load during the recent shortages of `ingress`.
+        self._ingress_refusal: Refusal | None = None  # Describes the latest of them.
+
+    def record_stall(self, stall_s: float, now_s: float) -> None:
+        self.stall_end_s = now_s
+        if stall_s > MAX_LAG_S:
+            self._stalls.append((now_s, min(stall_s, 2 * MAX_LAG_S)))  # One pause is no slowdown, however long.
+
+    def record_cpu_time(self, cpu_time_s: float, now_s: float) -> None:
+        utilization = (cpu_time_s - self._cpu_time_s) / (now_s - self._cpu_sample_time_s)
+        self._cpu_time_s, self._cpu_sample_time_s = cpu_time_s, now_s
+        self._busy_end_s = now_s + PARENT_TIMEOUT_S if utilization > MAX_CPU_UTILIZATION else -math.inf
+
+    def record_host_load(self, is_saturated: bool, now_s: float) -> None:
+        """A saturation begins with two consecutive samples, because the repairs after a failure can fill one."""
+        if is_saturated and (self._was_host_saturated or self.is_host_saturated(now_s)):
+            self._host_saturation_end_s = now_s + _HOST_SATURATION_RETENTION_S
+        self._was_host_saturated = is_saturated
+
+    def record_shortage(self, path: Hashable, now_s: float) -> None:
+        others = [item for item in self._shortage_times_s.items() if item[0] != path]
+        self._shortage_times_s = dict([*others[-1:], (path, now_s)])
+
+    def record_ingress_load(self, is_short: bool, now_s: float) -> None:
+        """Call this at each check. `is_short` means that the ingress itself, and not one path, limits the load."""
+        if self.ingress.has_recovered or now_s > self._ingress_shortage_time_s + AVOIDANCE_DURATION_S:
+            self._required_kbps = 0.0
+        if is_short:
+            self._ingress_shortage_time_s, self._ingress_refusal = now_s, self.describe_ingress_shortage()
+            self._required_kbps = max(self._required_kbps, self.ingress.load_kbps)
+        if self._required_kbps and self.ingress.load_kbps <= _STARVED_SHARE * self._required_kbps:
+            self._starvation_time_s = now_s
+
+    def is_starved(self, now_s: float) -> bool:
+        """Return whether a shortage of the ingress has removed half of the load or more. Its queue is then gone."""
+        return now_s < self._starvation_time_s + PARENT_TIMEOUT_S  # A probe restores the load for less than this.
+
+    def has_several_shortages(self, now_s: float) -> bool:
+        """Return whether independent paths have recently been short. A move would then only displace other streams."""
+        times_s = self._shortage_times_s.values()
+        return len(times_s) > 1 and now_s < min(times_s) + RECOVERY_BOUND_S
+
+    def is_stalling(self, now_s: float) -> bool:
+        """Return whether the process keeps being stopped, for long enough to make its children's frames late."""
+        if not self._stalls or self._stalls[-1][0] < now_s - RECOVERY_BOUND_S:
+            return False
+        durations_s = [duration_s for end_s, duration_s in self._stalls if end_s > now_s - 2 * RECOVERY_BOUND_S]
+        return sum(durations_s) > 2 * SUSPICION_TIMEOUT_S
+
+    def is_cpu_limited(self, now_s: float) -> bool:
+        return now_s < self._busy_end_s
+
+    def is_host_saturated(self, now_s: float) -> bool:
+        return now_s < self._host_saturation_end_s
+
+    def is_ingress_limited(self, now_s: float) -> bool:
+        return now_s < self.ingress_limit_time_s + RECOVERY_BOUND_S
+
+    def is_impaired(self, now_s: float) -> bool:
+        """Return whether the node has a shortage of its own, to which a change of parents would only add load."""
+        return self.is_ingress_limited(now_s) or self.is_stalling(now_s)
+
+    def is_shortage_widespread(self, now_s: float) -> bool:
+        return self.is_impaired(now_s) or self.has_several_shortages(now_s)
+
+    def is_slow(self, now_s: float) -> bool:
+        """Return whether the node forwards frames so late that its children should leave."""
+        is_short = self.ingress.has_lasting_shortage or now_s < self.capacity_loss_time_s + RECOVERY_BOUND_S
+        has_lost_capacity = self.ingress.has_collapsed or (is_short and self.ingress.has_lost_capacity)
+        return self.is_stalling(now_s) or (self.is_ingress_limited(now_s) and has_lost_capacity)
+
+    def describe_ingress_shortage(self, extra_kbps: float = 0.0) -> Refusal:
+        return self.ingress.describe_shortage(f"ingress of {self._name}", extra_kbps)
+
+    def describe_egress_shortage(self, extra_kbps: float = 0.0) -> Refusal:
+        return self.egress.describe_shortage(f"egress of {self._name}", extra_kbps)
+
+    def get_refusal(self, now_s: float) -> Refusal | None:
+        """Return why the node is overloaded, or None."""
+        if self.is_cpu_limited(now_s):
+            message = f"CPU of {self._name}: over {MAX_CPU_UTILIZATION:.0%} of its available time is in use"
+            return Refusal("capacity", message)
+        if self.is_ingress_limited(now_s) and self.ingress.is_lagging:
+            return self.describe_ingress_shortage()
+        return None
+
+    def get_recent_refusal(self, now_s: float) -> Refusal | None:
+        """Like `get_refusal`, but also while the node is starved. That shortage may have ended unnoticed."""
+        return self.get_refusal(now_s) or (self._ingress_refusal if self.is_starved(now_s) else None)

@@ -1,0 +1,1 @@
+"""The origin's side of a channel: numbering, policing and switchovers."""

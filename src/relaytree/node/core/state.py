@@ -1,0 +1,615 @@
+"""The data structures of the forwarding core. The packages of `core` operate on them."""
+
+import math
+import random
+from collections import deque
+from collections.abc import Callable
+from dataclasses import dataclass, field
+from enum import Enum, auto
+from typing import Protocol
+
+from relaytree.model.admission import NO_LOAD, compute_typical_delay_ms
+from relaytree.model.node_plan import NO_NODE, Link, NodePlan
+from relaytree.model.origin_assignment import EPOCH_SHIFT
+from relaytree.model.rate_requests import BACKLOG_STATE_SIZE, RateRequest
+from relaytree.model.refusal import Refusal
+from relaytree.model.sizing import Load
+from relaytree.node.core.buffers.channel_table import ChannelTable
+from relaytree.node.core.buffers.fragments import FragmentAssembler, PartialFrame
+from relaytree.node.core.buffers.paced_queue import NO_PACING, PacedQueue, PacingState
+from relaytree.node.core.buffers.ranges import FrameRange
+from relaytree.node.core.buffers.replay_buffer import ReplayBuffer
+from relaytree.node.core.buffers.replay_queue import QueuedFrame
+from relaytree.node.core.links.bottleneck import BottleneckDetector
+from relaytree.node.core.links.capacity import CapacityEstimator
+from relaytree.node.core.links.clock_offset import ClockOffsetEstimator
+from relaytree.node.core.links.deferred_frames import DeferredFrames
+from relaytree.node.core.links.excess_delay import ExcessDelayMeter
+from relaytree.node.core.links.heartbeats import HeartbeatTimer
+from relaytree.node.core.links.lag import LagMeter
+from relaytree.node.core.links.overload import OverloadState
+from relaytree.node.core.links.parser import MessageParser
+from relaytree.node.core.links.shaper import Clock, Connection, Shaper
+from relaytree.node.core.wire import (
+    MAX_VIEWER_COUNT,
+    AdmissionState,
+    ChildMessage,
+    ClockNotice,
+    Grant,
+    Heartbeat,
+    Keepalive,
+    LagReport,
+    ParentMessage,
+    PathNotice,
+    PathState,
+    Ping,
+    Prepare,
+    ReplayLimit,
+    RequestKind,
+    Subscribe,
+    encode_message,
+)
+from relaytree.node.interface import Buffer, ChannelListener, NodeCounters
+from relaytree.node.origin_clocks import OriginClocks
+from relaytree.node.timing import (
+    AVOIDANCE_DURATION_S,
+    CHILD_TIMEOUT_S,
+    HEARTBEAT_INTERVAL_S,
+    KEEPALIVE_INTERVAL_S,
+    OVERLAP_DURATION_S,
+    PING_INTERVAL_S,
+    RECOVERY_BOUND_S,
+    REROUTING_DURATION_S,
+    STALL_TIMEOUT_S,
+)
+
+NO_RATE_REQUEST: RateRequest = (0, 0, 0)
+LINK_CAPACITY_RETENTION_S = 600.0  # Of a measured capacity that nothing confirms or refutes.
+ROUND_TRIP_SAMPLE_COUNT = 3
+MIN_UNPLANNED_DELAY_MS = 60.0  # Above the least excess that the planner allows for.
+
+
+def has_count_changed(old_count: int, new_count: int) -> bool:
+    """Return whether two viewer counts differ by over a quarter. They only rank channels, so less does not matter."""
+    return 4 * abs(new_count - old_count) > old_count
+
+
+class Environment(Protocol):
+    """The effects of the core, other than writes to a `Connection`. No method calls back into the core."""
+
+    def connect_to_source(self, source: int, epoch: int) -> None:
+        """Start a connection. The result is one call of `IncomingLinkManager.attach_source`."""
+
+    def schedule_processing(self) -> None:
+        """Call `ForwardingCore.process_events` soon."""
+
+    def record_event(self, event: str, **fields: object) -> None: ...
+
+
+class Phase(Enum):
+    """The progress of a subscription. A join or a repair is only `PENDING` and `GRANTED`; see `moves`."""
+
+    PREPARING = auto()
+    READY = auto()
+    PENDING = auto()
+    STANDBY = auto()
+    GRANTED = auto()
+
+
+@dataclass(slots=True, eq=False)
+class IncomingLink:
+    source: int
+    row: Link
+    connection: Connection | None = None
+    connecting_epoch: int | None = None  # The epoch in the handshake that is under way.
+    failure_count: int = 0  # Since the last successful handshake.
+    is_silent: bool = False
+    is_probed: bool = False  # The link is idle, and a ping is unanswered.
+    extra_silence_s: float = 0.0  # Positive while the source announces sparse traffic.
+    is_required: bool = False  # A channel lost or skipped this source because it is silent or disconnected.
+    receive_time_s: float = 0.0  # Silence counts from here.
+    ping_time_s: float = 0.0
+    min_round_trip_ms: float = math.inf
+    round_trips_ms: deque[float] = field(default_factory=lambda: deque(maxlen=ROUND_TRIP_SAMPLE_COUNT))
+    move_hold_time_s: float = -math.inf  # When a move last waited because of `unplanned_delay_ms`.
+    move_window_kbps: float = 0.0  # The load that moves may still add at `move_window_time_s`.
+    move_window_time_s: float = -math.inf
+    clock: ClockOffsetEstimator = field(default_factory=ClockOffsetEstimator)
+    lag: LagMeter = field(default_factory=LagMeter)
+    capacity: CapacityEstimator = field(default_factory=lambda: CapacityEstimator(LINK_CAPACITY_RETENTION_S))
+    bottleneck: BottleneckDetector = field(default_factory=BottleneckDetector)
+    delay: ExcessDelayMeter = field(default_factory=ExcessDelayMeter)
+    is_source_slow: bool = False
+    short_trunk_times_s: dict[int, float] = field(default_factory=dict)  # By site: when the source last reported it.
+    avoidance_end_s: float = -math.inf  # Until this time, the link is the last resort of a request.
+    slow_time_s: float = -math.inf  # When the node last avoided it for its lag or for its source's stalls.
+    upstreams: dict[int, "Upstream"] = field(default_factory=dict)  # By channel.
+    received_size: int = 0  # Bytes since the handshake.
+    outbox: bytearray = field(default_factory=bytearray)
+    parser: MessageParser = field(default_factory=MessageParser)
+
+    @property
+    def is_reachable(self) -> bool:
+        """True also during the first connection attempt; requests wait in `outbox` meanwhile."""
+        return not (self.failure_count or self.is_silent)
+
+    @property
+    def answer_delay_s(self) -> float:
+        """The time from a request to the first byte of its answer; a handshake adds two round trips."""
+        return compute_typical_delay_ms(self.row) / 1000 * (6 if self.connection is None else 2)
+
+    @property
+    def unplanned_delay_ms(self) -> float:
+        """How far the latest ping exceeded the planned delay each way, or 0 if the plan leaves time for that."""
+        excess_ms = self.round_trips_ms[-1] / 2 - self.row.fixed_delay_ms if self.round_trips_ms else 0.0
+        return excess_ms if excess_ms > max(self.row.queue_delay_ms, MIN_UNPLANNED_DELAY_MS) else 0.0
+
+    def is_slow(self, now_s: float) -> bool:
+        return now_s < min(self.avoidance_end_s, self.slow_time_s + AVOIDANCE_DURATION_S)
+
+    def is_avoided(self, now_s: float) -> bool:
+        return now_s < self.avoidance_end_s
+
+    def reset_connection(self) -> None:
+        self.connection, self.is_silent, self.min_round_trip_ms = None, False, math.inf
+        self.is_probed, self.received_size = False, 0
+        self.outbox, self.parser, self.is_source_slow = bytearray(), MessageParser(), False
+        self.lag.reset_connection()
+        self.delay.reset_connection()
+        self.round_trips_ms.clear()
+        self.capacity.clear_samples()
+        self.bottleneck = BottleneckDetector()
+
+
+@dataclass(slots=True)
+class Overdraft:
+    """A subscription that its link's limit does not cover yet. See `overdrafts`."""
+
+    messages: list[Buffer] = field(default_factory=list)
+    notified_watermark: int = 0
+
+
+@dataclass(slots=True, eq=False)
+class OutgoingLink:
+    target: int
+    row: Link
+    shaper: Shaper
+    load: Load = NO_LOAD
+    join_slack_ms: float = math.inf  # At most the queue delay that the path of each granted join can afford.
+    receive_time_s: float = 0.0
+    heartbeats: HeartbeatTimer = field(default_factory=HeartbeatTimer)
+    downstreams: dict[int, "Downstream"] = field(default_factory=dict)  # By channel.
+    deferred_prepares: dict[int, Prepare] = field(default_factory=dict)  # By channel; they name a later epoch.
+    has_been_connected: bool = False
+    # The planner may have lowered the reservation on the target's word, while the bucket filled at the old rate.
+    is_balance_uncertain: bool = False
+    heartbeat_time_s: float = 0.0  # The first write after this time includes a heartbeat.
+    replaying_downstreams: dict["Downstream", None] = field(default_factory=dict)
+    deferred_frames: DeferredFrames = field(default_factory=DeferredFrames)
+    overdrafts: dict[int, Overdraft] = field(default_factory=dict)  # By channel.
+    backlog_state: list[float] = field(default_factory=lambda: [0.0] * BACKLOG_STATE_SIZE)
+    late_check_count: int = 0  # Consecutive checks with a backlog above the planned queue delay.
+    lag_report: LagReport | None = None
+    lag_report_time_s: float = -math.inf
+    rate_request: RateRequest = NO_RATE_REQUEST
+    polled_channels: set[int] = field(default_factory=set)  # See `spare_rates`.
+    peak_catch_up_kbps: int = 0  # The largest sum of `catch_up_rates_kbps` that `rate_request` includes.
+    catch_up_rates_kbps: dict[int, int] = field(default_factory=dict)  # By channel: what its catch-up asks for.
+    speculative_channels: set[int] = field(default_factory=set)  # Those whose backlog has not reached the origin.
+    speculative_limit_kbps: int = 0  # Requested for `speculative_channels`, which `rate_request` excludes.
+    paced_queues: dict["Downstream", PacedQueue] = field(default_factory=dict)
+    parser: MessageParser = field(default_factory=MessageParser)
+
+    def reset_connection(self) -> None:
+        self.shaper.set_connection(None)
+        self.deferred_prepares, self.deferred_frames, self.parser = {}, DeferredFrames(), MessageParser()
+        self.withdraw_rate_request()
+
+    def is_lagging(self, now_s: float) -> bool:
+        """Return whether the network provides less than is reserved."""
+        return self.shaper.is_socket_limited(now_s) or now_s < self.lag_report_time_s + HEARTBEAT_INTERVAL_S
+
+    def set_poll(self, channel: int, requested_kbps: int, is_speculative: bool) -> None:
+        self.remove_poll(channel)
+        self.polled_channels.add(channel)
+        if requested_kbps:
+            self.catch_up_rates_kbps[channel] = requested_kbps
+            if is_speculative:
+                self.speculative_channels.add(channel)
+
+    def remove_poll(self, channel: int) -> None:
+        self.polled_channels.discard(channel)
+        self.speculative_channels.discard(channel)
+        self.catch_up_rates_kbps.pop(channel, None)
+
+    def withdraw_rate_request(self) -> None:
+        self.backlog_state, self.rate_request = [0.0] * BACKLOG_STATE_SIZE, NO_RATE_REQUEST
+        self.speculative_limit_kbps = 0
+
+
+@dataclass(slots=True)
+class Standby:
+    """A granted move that no stream depends on yet. See `moves`."""
+
+    grant: Grant
+    timely_start_s: float  # Since then, the new path has reached every checkpoint in time.
+    checkpoint_time_s: float
+    checkpoint_sequence: int = 0  # The last frame of the old path at that time.
+    messages: list[bytes | Keepalive | PathNotice | ReplayLimit | ClockNotice] = field(default_factory=list)
+
+
+@dataclass(slots=True, eq=False)
+class Upstream:
+    """A subscription as its child sees it."""
+
+    channel: "Channel"
+    link: IncomingLink
+    subscription_id: int
+    kind: RequestKind
+    phase: Phase
+    deadline_s: float  # For the answer to a request; for the end of the overlap once it is the previous upstream.
+    rate_kbps: float = 0.0  # The mean of the channel's descriptor.
+    probe_time_s: float = math.inf  # Of the next `CycleProbe`, while the request is pending.
+    has_alternative: bool = True  # As last told to the parent.
+    viewer_count: int = 0  # As last told to the parent.
+    spare_rates_kbps: tuple[int, int] | None = None  # As last told to the parent.
+    pacing_state: PacingState = NO_PACING  # Of the latest pacing notice.
+    is_behind_origin: bool = False  # As last told to the parent.
+    requested_ranges: list[FrameRange] = field(default_factory=list)  # As last told to the parent.
+    grant_time_s: float = math.inf
+    standby: Standby | None = None  # In `Phase.STANDBY`.
+    grant_sequence: int = 0  # The parent sends the frames above this one as live frames.
+    overlap_sequence: int = 0  # The first frame that the previous parent had not sent at the grant.
+    admission_time_s: float = -math.inf  # The earliest end of its admission probe.
+    own_admission_state: AdmissionState = AdmissionState.ADMITTED  # Only a join has another.
+    parent_admission_state: AdmissionState = AdmissionState.ADMITTED
+    is_leaving: bool = False  # It counts as failed while the node asks its other parent, but still delivers frames.
+    last_sequence: int = 0  # Not updated by the hot path.
+    watermark: int = 0  # Not updated by the hot path, which raises the channel's watermark directly.
+    delay_ms: float = 0.0
+    excess_delay_ms: float = 0.0  # Without that of `link`.
+    clock_offsets_ms: dict[int, int] = field(default_factory=dict)  # Of the latest `ClockNotice`.
+    notified_state: PathState = PathState.HEALTHY
+    failure_time_s: float = -math.inf  # The parent's `Channel.failure_time_s`, on this node's clock.
+
+    @property
+    def path_state(self) -> PathState:
+        return PathState.FAILED if self.link.is_silent or self.is_leaving else self.notified_state
+
+    @property
+    def is_healthy(self) -> bool:
+        return self.path_state is PathState.HEALTHY
+
+    @property
+    def is_subscribed(self) -> bool:
+        """Whether `Subscribe` has been sent, so that the parent may be sending the channel."""
+        return self.phase not in (Phase.PREPARING, Phase.READY)
+
+    @property
+    def is_repair(self) -> bool:
+        return self.kind is RequestKind.REPAIR
+
+    @property
+    def admission_state(self) -> AdmissionState:
+        return max(self.own_admission_state, self.parent_admission_state)
+
+
+@dataclass(slots=True, eq=False)
+class Downstream:
+    """A subscription as its parent sees it. Its load counts against the link from the request on."""
+
+    channel: "Channel"
+    link: OutgoingLink
+    subscription_id: int
+    kind: RequestKind
+    phase: Phase
+    hop_count: int
+    load: Load
+    viewer_count: int = 0  # At the child and below it.
+    has_alternative: bool = True
+    spare_kbps: int | None = None  # Of the widest path from the child to a viewer.
+    min_spare_kbps: int = 0  # Of the narrowest one.
+    is_behind_origin: bool = False  # Of `Prepare`.
+    next_sequence: int | None = None  # Of `Prepare`, and then of `Subscribe`.
+    next_offset: int = 0
+    has_takeover: bool = False  # Of `Prepare`, and then of `Subscribe`.
+    follows_shed_repair: bool = False  # Of `Subscribe`.
+    subscribe_time_s: float = math.inf
+    paced_queue: PacedQueue | None = None  # During a catch-up.
+    slow_path_end_s: float = -math.inf  # Until this time its path counts as slow, because its backlog was abandoned.
+    is_backup: bool = False
+    grant_sequence: int = 0  # The child expects the frames above this one as live frames.
+    watermark: int = 0
+    notified_delay_ms: float = 0.0
+    repair_time_s: float = -math.inf  # When it was admitted, if it is a repair.
+    admission_time_s: float = -math.inf  # As in `Upstream`, for the node's egress.
+    own_admission_state: AdmissionState = AdmissionState.ADMITTED
+    notified_admission_state: AdmissionState = AdmissionState.ADMITTED
+    requested_ranges: list[FrameRange] = field(default_factory=list)
+    stale_deadline_s: float = -math.inf  # No running stream waits for a range whose deadline is earlier.
+    withheld_sequences: set[int] = field(default_factory=set)  # Frames after the grant that were not sent live.
+    # Of the requested frames, by sequence number: those that are queued or sent, and those that the node lacks too.
+    queued_frames: dict[int, QueuedFrame] = field(default_factory=dict)
+    awaited_frames: dict[int, FrameRange] = field(default_factory=dict)
+
+    @property
+    def admission_state(self) -> AdmissionState:
+        return max(self.own_admission_state, self.channel.admission_state)
+
+    @property
+    def queue(self) -> list[Buffer]:
+        """Receives the channel's live frames and keepalives."""
+        return self.output_queue if self.paced_queue is None else self.paced_queue.new_messages
+
+    @property
+    def output_queue(self) -> list[Buffer]:
+        """Receives them after `paced_queue`."""
+        if (overdraft := self.link.overdrafts.get(self.channel.index)) is not None:
+            return overdraft.messages
+        deferral = self.link.deferred_frames.deferrals.get(self.channel.index)
+        return self.link.shaper.queue if deferral is None else deferral.queue
+
+
+@dataclass(slots=True)
+class SparePoll:
+    """A series of keepalives of one channel. See `spare_rates`."""
+
+    start_s: float
+    end_s: float = math.inf
+    backlog_time_s: float = -math.inf  # Of the latest request that was not speculative.
+    requested_kbps: int = 0
+    is_speculative: bool = False  # See `KeepaliveKind.STALL`.
+    spare_kbps: int = 0  # Of the widest path from the node to a viewer.
+    min_spare_kbps: int = 0  # Of the narrowest one, without the tokens in its buckets.
+
+
+@dataclass(slots=True, eq=False)
+class Channel:
+    """A channel that the node originates, receives or requests."""
+
+    index: int
+    is_origin: bool
+    buffer: ReplayBuffer
+    assembler: FragmentAssembler = field(default_factory=FragmentAssembler)
+    forwarded_fragment: tuple[PartialFrame, bytes] | None = None  # The latest of an incomplete live frame.
+    queues: list[list[Buffer]] = field(default_factory=list)  # The `queue` of each granted downstream.
+    listener: ChannelListener | None = None  # `watcher`, from its first `handle_grant` on.
+    watcher: ChannelListener | None = None
+    viewer_count: int = 0
+    child_viewer_count: int = 0  # The sum over `downstreams`.
+    has_publisher: bool = False
+    ended_sequence: int = 0
+    keepalive_watermark: int = 0  # The origin's watermark in the latest keepalive.
+    keepalive_time_ms: int = 0  # When the origin sent that keepalive, on this node's clock.
+    downstreams: dict[int, Downstream] = field(default_factory=dict)  # By target.
+    waiting_downstreams: dict[int, Downstream] = field(default_factory=dict)  # Those that are not granted.
+    active: Upstream | None = None  # Granted.
+    previous: Upstream | None = None  # Granted earlier; kept until its frames are contiguous with those of `active`.
+    candidate: Upstream | None = None  # Requested.
+    parents: tuple[int, int] = (NO_NODE, NO_NODE)  # Primary and backup, in the adopted epoch.
+    last_parent: int = NO_NODE  # The source of the latest healthy upstream.
+    path_state: PathState = PathState.HEALTHY  # As last told to the children.
+    notified_delay_ms: float | None = 0.0
+    notified_excess_delay_ms: float = 0.0
+    loss_time_s: float | None = None  # Set while a channel that the node received has no healthy upstream.
+    failure_time_s: float = -math.inf  # The node or link that caused the latest outage still worked at this time.
+    missing_ranges: list[FrameRange] = field(default_factory=list)  # What viewers here or below wait for.
+    is_notice_due: bool = False  # The children do not know of the newest frame, because it was not sent live.
+    stale_times_us: range = range(0)  # The ingest times of the frames that count as stale until `stale_end_s`.
+    stale_end_s: float = 0.0
+    clocks: OriginClocks = field(default_factory=OriginClocks)
+    paced_sequences: range = range(0)  # The frames of the origin's latest catch-up.
+    has_takeover: bool = False  # The node's present catch-up includes a retained GOP.
+    own_pacing_state: PacingState = NO_PACING  # Of the frames that an origin sends, or of the latest lost upstream.
+    request_kind: RequestKind = RequestKind.MOVE  # That of the requests which filled `tried_parents`.
+    tried_parents: set[int] = field(default_factory=set)
+    cut_off_parent: int = NO_NODE  # The last of them, if it answered that it has no path to the origin.
+    retry_time_s: float = 0.0
+    retry_count: int = 0
+    move_parent: int = NO_NODE  # The parent and the time of the latest attempt to move.
+    move_time_s: float = 0.0
+    leave_time_s: float = -math.inf  # When it last began to leave a slow parent.
+    slow_path_time_s: float = -math.inf  # When it last learned that its present path is slow.
+    late_repair_time_s: float = -math.inf  # Its path then stays slow until the lost frames have ended its streams.
+    slowdown_start_s: float = -math.inf  # When the queue that makes its path slow began.
+    slowdown_deadline_s: float = math.inf  # Its streams end then if its path is still slow and they are not live.
+    overload: Refusal | None = None  # An overload, here or upstream, has ended or refused it since it was last healthy.
+    is_shed: bool = False  # An overload has removed its parent, and its viewers and children are not yet ended.
+    # The former origin has served it until a failover's late adoption, so the new one's earlier frames are repetitions.
+    has_missed_failover: bool = False
+    was_live_at_failover: bool = False  # The next grant shows whether that adoption was late.
+    is_held: bool = False  # The node's own overload keeps it from asking any parent.
+    refusal: Refusal | None = None  # Why the last request failed.
+    is_blocked: bool = False  # Every parent was tried since the channel was last healthy.
+    probe_failure_time_s: float = -math.inf  # When an overload last refused or ended a join.
+    watch_time_s: float = math.inf  # When `watcher` was set.
+    is_join_slow: bool = False  # `watcher` has waited for its first grant for `JOIN_REPORT_DELAY_S`, or will.
+    is_detoured: bool = False
+    # The plan's latest refusal that closed its subscriptions. Until the time, it is the cause of missing frames.
+    displacement: Refusal | None = None
+    displacement_end_s: float = -math.inf
+    revocation_time_s: float = math.inf  # When its subscriptions end, unless the plan or its path changes first.
+    notified_refusal: Refusal | None = None  # As last told to `watcher`.
+
+    @property
+    def watermark(self) -> int:
+        return self.buffer.table.watermarks[self.buffer.slot]
+
+    @watermark.setter
+    def watermark(self, watermark: int) -> None:
+        self.buffer.table.watermarks[self.buffer.slot] = watermark
+
+    @property
+    def is_steady(self) -> bool:
+        """Whether the hot path forwards the frames, with the `queues` and `listener` of the last update."""
+        return self.buffer.table.steady_sources[self.buffer.slot] != NO_NODE
+
+    @property
+    def is_healthy(self) -> bool:
+        return self.is_origin or (self.active is not None and self.active.is_healthy)
+
+    @property
+    def admission_state(self) -> AdmissionState:
+        return AdmissionState.ADMITTED if self.active is None else self.active.admission_state
+
+    @property
+    def is_frozen(self) -> bool:
+        """Whether the watermark must not follow that of `active`, because the node may have another parent."""
+        has_request = self.candidate is not None and self.candidate.is_subscribed
+        return self.active is None or self.previous is not None or has_request
+
+    @property
+    def total_viewer_count(self) -> int:
+        return min(self.viewer_count + self.child_viewer_count, MAX_VIEWER_COUNT)
+
+    @property
+    def delay_ms(self) -> float:
+        return 0.0 if self.active is None else self.active.delay_ms
+
+    @property
+    def excess_delay_ms(self) -> float:
+        return 0.0 if self.active is None else self.active.excess_delay_ms + self.active.link.delay.excess_ms
+
+    @property
+    def pacing_state(self) -> PacingState:
+        return self.own_pacing_state if self.active is None else self.active.pacing_state
+
+    @property
+    def is_behind_origin(self) -> bool:
+        """Whether a catch-up keeps the node further behind other paths than the overlap of a move can cover."""
+        return self.pacing_state.lag_ms > 1000 * OVERLAP_DURATION_S / 2
+
+    def is_path_slow(self, now_s: float) -> bool:
+        return now_s < self.slow_path_time_s + RECOVERY_BOUND_S
+
+    def leave_hot_path(self) -> None:
+        self.buffer.table.steady_sources[self.buffer.slot] = NO_NODE
+
+    def get_upstreams(self) -> list[Upstream]:
+        return [upstream for upstream in (self.active, self.previous, self.candidate) if upstream is not None]
+
+    def get_granted_downstreams(self) -> list[Downstream]:
+        return [downstream for downstream in self.downstreams.values() if downstream.phase is Phase.GRANTED]
+
+
+class NodeState:
+    def __init__(self, name: str, clock: Clock, environment: Environment, generator: random.Random) -> None:
+        self.clock, self.environment, self.generator = clock, environment, generator
+        self.incarnation = generator.getrandbits(62)
+        self.plan = NodePlan(name)
+        self.epoch_time_s = -math.inf  # When the latest epoch was adopted.
+        self.counters = NodeCounters()
+        self.is_draining = False
+        self.has_leader = True  # A planner that can save epochs receives the node's reports.
+        self.overload = OverloadState(name)
+        self.report_callback: Callable[[], None] = lambda: None
+        self.channels: dict[int, Channel] = {}
+        self.shed_repair_epochs: dict[int, int | None] = {}  # By channel: the epoch in which a repair was last shed.
+        self.channel_table = ChannelTable()
+        self.incoming_links: dict[int, IncomingLink] = {}  # By source.
+        self.outgoing_links: dict[int, OutgoingLink] = {}  # By target.
+        self.probing_channels: dict[Channel, None] = {}  # With a granted subscription that is not admitted yet.
+        self.deleted_link_sent_bytes = 0  # Of all former outgoing links.
+        # Dictionaries with None values are ordered sets, which keep a simulation deterministic.
+        self.changed_channels: dict[Channel, None] = {}
+        self.channel_deadlines_s: dict[Channel, float] = {}
+        self.spare_polls: dict[Channel, SparePoll] = {}
+        self.due_spare_polls: dict[Channel, None] = {}
+        self.pending_outboxes: dict[IncomingLink, None] = {}
+        self.off_primary_channels: dict[Channel, None] = {}  # Not healthy, or not on the primary parent.
+        self.active_outgoing_links: dict[OutgoingLink, None] = {}  # Those with subscriptions or queued messages.
+
+    def get_node_name(self, node: int) -> str:
+        nodes = self.plan.directory.nodes  # A handshake may outlast the lost epoch that had its peer.
+        return nodes[node].name if node < len(nodes) else f"unknown node {node}"
+
+    def get_or_create_channel(self, index: int) -> Channel:
+        channel = self.channels.get(index)
+        if channel is None:
+            is_origin = self.plan.directory.nodes[self.plan.index].role == "origin"
+            buffer = ReplayBuffer(self.channel_table, index)
+            channel = self.channels[index] = Channel(index, is_origin, buffer, parents=self.plan.get_parents(index))
+            channel.watermark = self.plan.get_assignment(index).epoch << EPOCH_SHIFT  # No former origin exceeds it.
+            self.mark_changed(channel)
+        return channel
+
+    def mark_changed(self, channel: Channel) -> None:
+        """Have the next `process_events` bring the channel's subscriptions in line with its state."""
+        self.changed_channels[channel] = None
+        channel.leave_hot_path()
+
+    def note_viewer_count(self, channel: Channel) -> None:
+        """Have the parent told of the channel's `total_viewer_count` if that has changed enough."""
+        if any(has_count_changed(each.viewer_count, channel.total_viewer_count) for each in channel.get_upstreams()):
+            self.mark_changed(channel)
+
+    def avoid_link(self, link: IncomingLink, duration_s: float, is_slow: bool = True) -> None:
+        """The duration varies, so that the children of one relay do not return together."""
+        now_s = self.clock()
+        if is_slow:
+            if not link.is_slow(now_s):
+                self.environment.record_event("link_avoided", parent=self.get_node_name(link.source))
+                self.report_callback()
+            link.slow_time_s = now_s
+        if link.capacity.capacity_kbps == math.inf:  # A move back to the link is a probe, even without a measurement.
+            link.capacity.capacity_kbps = 0.0
+        if link.avoidance_end_s < now_s + duration_s:
+            link.avoidance_end_s = now_s + duration_s * self.generator.uniform(1.0, 1.5)
+
+    def get_path(self, peer: int) -> tuple[int, int]:
+        """Return a key for the links to and from `peer`. All links of one trunk have the same."""
+        nodes = self.plan.directory.nodes
+        site = nodes[peer].site
+        return site, peer if site == nodes[self.plan.index].site else NO_NODE
+
+    def note_slow_path(self, channel: Channel, start_s: float | None = None) -> None:
+        """Tell all descendants. They end the streams that lose frames, because one gap would follow another."""
+        now_s = self.clock()
+        if start_s is not None and channel.slowdown_deadline_s == math.inf and not channel.is_path_slow(now_s):
+            channel.slowdown_start_s = start_s
+            # A queue that grows slowly is noticed late, and an epoch must still have time to route around it.
+            channel.slowdown_deadline_s = max(start_s + STALL_TIMEOUT_S, now_s + REROUTING_DURATION_S)
+            self.mark_changed(channel)
+        if now_s > channel.slow_path_time_s + OVERLAP_DURATION_S:
+            channel.slow_path_time_s = now_s
+            if channel.queues:
+                channel.is_notice_due = True
+                self.mark_changed(channel)
+
+    def create_heartbeat(self, link: OutgoingLink, ping_time_ms: int | None = None) -> bytes:
+        now_s = self.clock()
+        link.heartbeat_time_s = now_s + HEARTBEAT_INTERVAL_S - now_s % HEARTBEAT_INTERVAL_S
+        wait_ms = int(1000 * min(link.shaper.compute_token_wait_s(now_s), CHILD_TIMEOUT_S))
+        # Every path to a channel starts at its origin, so leaving a slow origin gains nothing.
+        is_slow = self.overload.is_slow(now_s) and self.plan.directory.nodes[self.plan.index].role == "edge"
+        fields = link.heartbeats.is_sparse, int(1000 * now_s), wait_ms, is_slow
+        return encode_message(Heartbeat(*fields, ping_time_ms))
+
+    def create_ping(self, link: IncomingLink) -> bytes:
+        now_s, interval_s = self.clock(), KEEPALIVE_INTERVAL_S if link.is_source_slow else PING_INTERVAL_S
+        link.ping_time_s = now_s + interval_s * self.generator.uniform(0.8, 1.0)
+        return encode_message(Ping(int(1000 * now_s), link.received_size))
+
+    def send_to_parent(self, link: IncomingLink, message: ChildMessage) -> None:
+        if isinstance(message, Subscribe) and link.connection is not None and link.ping_time_s <= self.clock():
+            link.outbox += self.create_ping(link)  # Its answer gives the clock offset before the first frame.
+        link.outbox += encode_message(message)
+        self.pending_outboxes[link] = None
+
+    def send_to_child(self, link: OutgoingLink, message: ParentMessage) -> None:
+        link.shaper.queue.append(encode_message(message))
+
+    def send_to_children(self, channel: Channel, message: ParentMessage) -> None:
+        if channel.queues:
+            data = encode_message(message)
+            for queue in channel.queues:
+                queue.append(data)
+
+    def record_subscription_event(self, event: str, channel: int, parent: int, child: int, identifier: int) -> None:
+        self.environment.record_event(
+            event,
+            channel=self.plan.directory.channels[channel].name,
+            parent=self.get_node_name(parent),
+            child=self.get_node_name(child),
+            subscription=identifier,
+        )

@@ -1,0 +1,1 @@
+"""Which record each viewer of a channel gets, and when."""

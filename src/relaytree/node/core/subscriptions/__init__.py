@@ -1,0 +1,1 @@
+"""Both sides of a subscription: admission, joins, repairs and moves."""

@@ -1,0 +1,129 @@
+"""The child's side of recovery: which ranges of frames a node lacks, and its request for them to its parent.
+
+Every frame that does not arrive live is a hole, whatever the cause: a failure, a move, policing or a dropped backlog.
+All descendants see the hole at the same time, so their requests, and those for rate, run in parallel.
+"""
+
+from itertools import pairwise
+
+from relaytree.model.rate_requests import Purpose
+from relaytree.node.core.buffers.ranges import FrameRange, encode_range
+from relaytree.node.core.state import Channel, NodeState, Phase, Upstream
+from relaytree.node.core.subscriptions import admission_probes
+from relaytree.node.core.wire import MAX_RANGE_COUNT, RequestFrames
+from relaytree.node.timing import (
+    MIN_RETRY_DELAY_S,
+    OVERLAP_DURATION_S,
+    REPAIR_DURATION_S,
+)
+
+
+def add_range(channel: Channel, new_range: FrameRange) -> None:
+    """Require the frames of `new_range`, unless a range for the same purpose already does."""
+    for each in channel.missing_ranges:
+        # A viewer's range is dropped as a whole if its first frame has expired, so it covers no later start.
+        has_start = each.first_sequence == new_range.first_sequence or (
+            each.purpose is Purpose.LIVE and each.first_sequence < new_range.first_sequence
+        )
+        is_covered = has_start and each.purpose is new_range.purpose and each.last_sequence >= new_range.last_sequence
+        if is_covered and each.deadline_s + MIN_RETRY_DELAY_S >= new_range.deadline_s:
+            return
+    channel.missing_ranges.append(new_range)
+    if len(channel.missing_ranges) > MAX_RANGE_COUNT and not _merge_latest_ranges(channel.missing_ranges):
+        channel.missing_ranges.remove(max(channel.missing_ranges, key=lambda each: (each.purpose, -each.deadline_s)))
+
+
+def _merge_latest_ranges(ranges: list[FrameRange]) -> bool:
+    """Replace the two overlapping ranges of one purpose that expire last by their union; return whether any overlap."""
+    for later, earlier in pairwise(sorted(ranges, key=lambda each: (each.purpose, each.first_sequence), reverse=True)):
+        if later.purpose is earlier.purpose and later.first_sequence <= earlier.last_sequence:
+            ranges.remove(later)
+            ranges[ranges.index(earlier)] = FrameRange(
+                earlier.first_sequence,
+                max(earlier.last_sequence, later.last_sequence),
+                earlier.purpose,
+                max(earlier.deadline_s, later.deadline_s),
+            )
+            return True
+    return False
+
+
+def require_frames(channel: Channel, frame_range: FrameRange, now_s: float) -> None:
+    """Require those frames of a child's or a viewer's `frame_range` that the node lacks."""
+    if _trim_range(channel, frame_range, now_s):
+        add_range(channel, frame_range)
+
+
+def update_ranges(channel: Channel, now_s: float) -> None:
+    """Add the new holes, and remove what has arrived, has expired or is no longer awaited."""
+    for hole in channel.buffer.take_new_holes():
+        if channel.loss_time_s is None:  # Otherwise the range that the loss has opened covers it.
+            add_range(channel, FrameRange(hole.start, hole.stop - 1, Purpose.LIVE, now_s + REPAIR_DURATION_S))
+    channel.missing_ranges = [each for each in channel.missing_ranges if _trim_range(channel, each, now_s)]
+
+
+def is_frame_missing(channel: Channel, last_sequence: int, purpose: Purpose = Purpose.LIVE) -> bool:
+    """Return whether `purpose`, or a more urgent one, waits for a frame up to `last_sequence`."""
+    return any(each.first_sequence <= last_sequence and each.purpose <= purpose for each in channel.missing_ranges)
+
+
+def request_frames(node: NodeState, channel: Channel, now_s: float) -> None:
+    """Send the channel's ranges to its parent if they have changed. The request replaces the previous one."""
+    upstream = channel.active if channel.is_healthy else channel.candidate
+    may_skip_frames = channel.has_missed_failover or channel.was_live_at_failover
+    if upstream is None or upstream.phase in (Phase.PREPARING, Phase.READY) or may_skip_frames:
+        return
+    ranges = [each for each in channel.missing_ranges if _is_request_useful(node, upstream, each, now_s)]
+    _send_request(node, upstream, ranges, now_s)
+    # A parent that has moved too may get a frame by a replay, and then forwards it only on request.
+    if (previous := channel.previous) is not None and previous.is_healthy and not upstream.is_repair:
+        ranges = [each for each in channel.missing_ranges if _is_overlapped(upstream, each)]
+        _send_request(node, previous, ranges, now_s)
+
+
+def _is_overlapped(upstream: Upstream, frame_range: FrameRange) -> bool:
+    """Return whether running streams lack `frame_range`, and it precedes the grant of `upstream`."""
+    return frame_range.purpose is Purpose.LIVE and frame_range.last_sequence <= upstream.grant_sequence
+
+
+def _send_request(node: NodeState, upstream: Upstream, ranges: list[FrameRange], now_s: float) -> None:
+    if ranges != upstream.requested_ranges:
+        upstream.requested_ranges = ranges
+        request = RequestFrames(upstream.channel.index, [encode_range(each, now_s) for each in ranges])
+        node.send_to_parent(upstream.link, request)
+
+
+def _trim_range(channel: Channel, frame_range: FrameRange, now_s: float) -> bool:
+    """Remove the buffered frames from both ends of `frame_range`, and return whether any frame is still required."""
+    buffer, first_sequence, last_sequence = channel.buffer, frame_range.first_sequence, frame_range.last_sequence
+    if channel.is_healthy:
+        last_sequence = min(last_sequence, buffer.last_sequence)
+    if frame_range.purpose is Purpose.LIVE:
+        first_sequence = max(first_sequence, buffer.replay_limit)
+    last_sequence = buffer.find_contiguous_start(last_sequence) - 1
+    while first_sequence <= last_sequence and first_sequence in buffer:
+        first_sequence += 1
+    is_available = first_sequence >= buffer.replay_limit
+    if not is_available and frame_range.purpose is Purpose.RESUME:
+        start, stop = buffer.find_retained_range() or (0, 0)
+        is_available, last_sequence = first_sequence >= start, min(last_sequence, stop - 1)
+    frame_range.first_sequence, frame_range.last_sequence = first_sequence, last_sequence
+    if frame_range.purpose is Purpose.KEYFRAME and (buffer.keyframe_sequence or 0) > last_sequence:
+        return False
+    return is_available and first_sequence <= last_sequence and now_s < frame_range.deadline_s
+
+
+def _is_request_useful(node: NodeState, upstream: Upstream, frame_range: FrameRange, now_s: float) -> bool:
+    if upstream.admission_state:  # No stream depends on it yet.
+        return False
+    if frame_range.purpose is not Purpose.LIVE:  # Under overload, a viewer's replay would delay running streams.
+        return admission_probes.check_replay(node, upstream.channel, upstream.link, 0.0, now_s) is None
+    previous = upstream.channel.previous
+    if previous is not None and previous.is_healthy and _is_overlapped(upstream, frame_range):
+        # Otherwise the previous parent sends them. If it has dropped them as a backlog, it has no tokens for a replay.
+        is_skipped = previous.last_sequence > frame_range.last_sequence
+        return upstream.is_repair or previous.link.capacity.is_overloaded or is_skipped
+    if upstream.phase is Phase.PENDING and upstream.is_repair:
+        return True  # It tells the parent that a stream waits, which widens its search for a path.
+    # A replay that starts too late to finish would only take rate from those that can.
+    return frame_range in upstream.requested_ranges or frame_range.deadline_s - now_s >= OVERLAP_DURATION_S

@@ -1,0 +1,270 @@
+"""Which parent a node asks for a channel that it does not receive. The planner's link sizing mirrors these rules."""
+
+import math
+from collections.abc import Container
+from typing import NamedTuple
+
+from relaytree.model.admission import add_load, can_admit_load
+from relaytree.model.node_plan import NO_NODE, Link
+from relaytree.model.rate_requests import Purpose
+from relaytree.model.sizing import compute_channel_load
+from relaytree.node.core.state import Channel, IncomingLink, NodeState, Phase
+from relaytree.node.core.subscriptions.retry_suppression import is_awaiting_route
+from relaytree.node.core.subscriptions.revocation import check_planned_capacity
+from relaytree.node.core.wire import PathState, RequestKind
+from relaytree.node.timing import PATH_SEARCH_DURATION_S, SUSPICION_TIMEOUT_S
+
+
+class Demand(NamedTuple):
+    """The combined needs of a channel's viewers and children."""
+
+    kind: RequestKind
+    hop_count: int
+    requires_backup: bool  # Someone has no way to get the channel but through this node.
+
+
+def compute_demand(channel: Channel) -> Demand:
+    waiting = channel.waiting_downstreams.values()
+    has_receiver = channel.listener is not None or bool(channel.queues)
+    kinds = [downstream.kind for downstream in waiting]
+    if channel.watcher is not None:
+        kinds.append(RequestKind.JOIN)
+    requires_backup = (
+        channel.watcher is not None
+        or any(not downstream.has_alternative for downstream in channel.downstreams.values())
+        or RequestKind.REPAIR in kinds
+    )
+    is_first_hop = has_receiver or channel.watcher is not None
+    hop_count = 0 if is_first_hop else 1 + min((downstream.hop_count for downstream in waiting), default=0)
+    return Demand(
+        RequestKind.REPAIR if has_receiver else max(kinds, default=RequestKind.MOVE), hop_count, requires_backup
+    )
+
+
+def is_new_load(channel: Channel) -> bool:
+    """Return False if a request for `channel` only replaces a path that a failure has interrupted."""
+    return channel.loss_time_s is None or channel.overload is not None
+
+
+def get_usable_link(node: NodeState, channel: Channel, parent: int) -> IncomingLink | None:
+    """Return the link from `parent` if a new request for `channel` may use it."""
+    link = node.incoming_links.get(parent)
+    if link is None or not link.row.limit_kbps or parent in channel.tried_parents or channel.index in link.upstreams:
+        return None
+    if not link.is_reachable:
+        if not link.is_required:
+            link.is_required = True
+            node.report_callback()
+        return None
+    return link
+
+
+def select_parent(
+    node: NodeState, channel: Channel, demand: Demand, excluded_parents: Container[int] = ()
+) -> IncomingLink | None:
+    """Return the link of the next parent to ask, for a channel with no healthy upstream."""
+    if check_planned_capacity(node, channel) is not None or is_awaiting_route(node, channel):
+        return None
+    primary, backup = channel.parents
+    if not demand.requires_backup:
+        parents = [primary]
+    elif demand.kind is RequestKind.REPAIR and _has_failed_primary_path(channel):
+        # The failure may be anywhere on the primary path, and only the backup plane has spare capacity for it.
+        parents = [backup, primary]
+    else:
+        parents = [primary, backup]
+    if demand.requires_backup and demand.kind is RequestKind.REPAIR:
+        parents += find_fallback_parents(node, channel)
+        if _is_primary_path_reversed(node, channel):
+            parents.sort(key=lambda parent: parent == primary or parent in node.plan.site_edges)
+        if is_epoch_overdue(node, channel) and not channel.is_path_slow(node.clock()):
+            parents += _find_parents_with_capacity(node, channel)
+    elif demand.kind is RequestKind.JOIN:
+        parents += find_substitute_relays(node, channel)
+    avoided_link, now_s = None, node.clock()
+    for parent in (each for each in parents if each not in excluded_parents):
+        if not _depends_on_node(channel, parent) and (link := get_usable_link(node, channel, parent)) is not None:
+            if not (link.is_avoided(now_s) or (link.capacity.is_lagging and is_new_load(channel))):
+                return link
+            avoided_link = avoided_link or link
+    if avoided_link is None or demand.requires_backup:
+        return avoided_link
+    # A child's alternative may have no room for joins, and only a trial shows that the link's capacity has returned.
+    is_trial = demand.kind is RequestKind.JOIN and avoided_link.capacity.is_valid(now_s)
+    return avoided_link if is_trial and not avoided_link.is_source_slow else None
+
+
+def select_parent_for_late_path(node: NodeState, channel: Channel) -> IncomingLink | None:
+    """Return the link of the next parent to ask, for a channel whose healthy upstream exceeds the delay bound."""
+    parents = (*channel.parents, *_find_sources_with_spare(node, channel))
+    children = {each.link.target for each in channel.get_granted_downstreams()}
+    links = (get_usable_link(node, channel, parent) for parent in parents if parent not in children)
+    return next(filter(None, links), None)
+
+
+def has_unimpaired_alternative(node: NodeState, channel: Channel, parent: int, now_s: float) -> bool:
+    """Return whether the node, or else each of its children, can ask another parent over a link that is not slow."""
+    if not compute_demand(channel).requires_backup:
+        return True
+    links = (get_usable_link(node, channel, other) for other in channel.parents if other != parent)
+    return any(link is not None and not (link.is_avoided(now_s) or link.capacity.is_lagging) for link in links)
+
+
+def is_replacing_failed_relay(node: NodeState, channel: Channel, parent: int) -> bool:
+    """Return whether `parent` is the backup in another site, and the primary parent has failed or is cut off.
+
+    The failure spare of that trunk covers every channel of the failed relay, so a join may use it as a repair does.
+    """
+    nodes, primary_link = node.plan.directory.nodes, node.incoming_links.get(channel.parents[0])
+    is_remote_backup = parent == channel.parents[1] and nodes[parent].site != nodes[node.plan.index].site
+    is_cut_off = channel.cut_off_parent == channel.parents[0] and channel.parents[0] in channel.tried_parents
+    return is_remote_backup and primary_link is not None and (is_cut_off or not primary_link.is_reachable)
+
+
+def has_alternative(node: NodeState, channel: Channel, parent: int, demand: Demand) -> bool:
+    """Return whether `parent` may leave the repair of a lost path to this node or to its descendants."""
+    if not demand.requires_backup:
+        return True
+    primary, backup = channel.parents
+    if parent == backup:
+        return False
+    if (
+        channel.candidate is not None
+        and channel.candidate.link.source != parent
+        and backup not in channel.tried_parents
+    ):
+        return True
+    return any(
+        not _depends_on_node(channel, other) and get_usable_link(node, channel, other) is not None
+        for other in (primary, backup)
+        if other != parent
+    )
+
+
+def _is_parent_cut_off(channel: Channel, link: IncomingLink) -> bool:
+    """Return whether the source of `link` has failed, or has lost its own path to the origin."""
+    if (upstream := link.upstreams.get(channel.index)) is not None and upstream.path_state is PathState.FAILED:
+        return True
+    has_no_path = link.source in channel.tried_parents and channel.refusal and channel.refusal.reason == "unreachable"
+    return not link.is_reachable or bool(has_no_path) or _depends_on_node(channel, link.source)
+
+
+def _has_fallback_request(channel: Channel) -> bool:
+    """Return whether a child asks this node as a deputy. The failed standby may then be in another site."""
+    return any(
+        each.kind is RequestKind.REPAIR and not each.is_backup and _has_failure_spare(each.link.row)
+        for each in channel.waiting_downstreams.values()
+    )
+
+
+def _is_primary_path_reversed(node: NodeState, channel: Channel) -> bool:
+    """Return whether this node is a main standby on a bypass into the site of its primary source."""
+    nodes, (source, backup_source) = node.plan.directory.nodes, node.plan.get_sources(channel.index)
+    return (
+        source != NO_NODE
+        and channel.parents[1] == backup_source
+        and _has_fallback_request(channel)
+        and any(nodes[child].site == nodes[source].site for child in channel.waiting_downstreams)
+    )
+
+
+def _has_failure_spare(row: Link) -> bool:
+    return row.join_limit_kbps < row.limit_kbps
+
+
+def _get_repair_deadline_s(channel: Channel) -> float:
+    """Return infinity if no running stream waits, here or below. The retries of ended ones search no bypass."""
+    return min((each.deadline_s for each in channel.missing_ranges if each.purpose is Purpose.LIVE), default=math.inf)
+
+
+def requires_fallback(node: NodeState, channel: Channel) -> bool:
+    """Return whether a repair has found a parent unusable, at this node or at a child."""
+    links = node.incoming_links
+    is_cut_off = any(_is_parent_cut_off(channel, links[parent]) for parent in channel.parents if parent in links)
+    is_refused = bool(channel.tried_parents) and _get_repair_deadline_s(channel) < math.inf
+    return is_cut_off or is_refused or _has_fallback_request(channel)
+
+
+def _is_deputy_or_standby(node: NodeState, channel: Channel) -> bool:
+    """A deputy has a link with failure spare to its standby."""
+    backup = channel.parents[1]
+    link = node.outgoing_links.get(backup)
+    return backup not in node.plan.site_edges or (link is not None and _has_failure_spare(link.row))
+
+
+def _find_sources_with_spare(node: NodeState, channel: Channel) -> list[int]:
+    """Return the sources of the links with failure spare, without the channel's parents and other origins."""
+    nodes, origin = node.plan.directory.nodes, node.plan.get_assignment(channel.index).node
+    sources = [
+        source
+        for source, link in node.incoming_links.items()
+        if _has_failure_spare(link.row)
+        and source not in channel.parents
+        and (nodes[source].role == "edge" or source == origin)
+    ]
+    # The origin's spare is for the channels that no edge receives.
+    return sorted(sources, key=lambda source: source == origin)
+
+
+def find_fallback_parents(node: NodeState, channel: Channel) -> list[int]:
+    """Return the sources of the other links with failure spare: deputies of a failed standby, and then bypasses."""
+    plan, links = node.plan, node.incoming_links
+    if not requires_fallback(node, channel):
+        return []
+    nodes, origin = plan.directory.nodes, plan.get_assignment(channel.index).node
+    sites = [nodes[each].site for each in (plan.index, *reversed(plan.get_sources(channel.index))) if each != NO_NODE]
+    sources = _find_sources_with_spare(node, channel)
+    deputies = [source for source in sources if nodes[source].site in sites]
+    # A deputy has a source in another site. Its local ones are relays, whose spare is for their own channels.
+    if _is_deputy_or_standby(node, channel):
+        deputies = [source for source in deputies if nodes[source].site != sites[0]] or deputies
+    else:  # The spare of a link from another site may be only scene headroom or a floor.
+        deputies.sort(key=lambda source: nodes[source].site != sites[0])
+    if _get_repair_deadline_s(channel) == math.inf:
+        return deputies
+    bypasses = [source for source in sources if nodes[source].site not in sites]
+    return deputies + sorted(bypasses, key=lambda source: (source != origin, links[source].row.fixed_delay_ms))
+
+
+def find_substitute_relays(node: NodeState, channel: Channel) -> list[int]:
+    """Return the site's other sources, for a viewer's join without a leader or a link from its primary parent.
+
+    An epoch that the node missed while it was lost may have moved its heal headroom to one of them.
+    """
+    primary_link = node.incoming_links.get(channel.parents[0])
+    if node.has_leader or channel.watcher is None or primary_link is None or primary_link.is_reachable:
+        return []
+    return [each for each in node.incoming_links if each in node.plan.site_edges and each not in channel.parents]
+
+
+def is_epoch_overdue(node: NodeState, channel: Channel) -> bool:
+    """Return whether a stream here or below is about to end, and no recent epoch has given free rate a purpose."""
+    start_time_s = _get_repair_deadline_s(channel) - PATH_SEARCH_DURATION_S
+    return node.clock() > max(start_time_s, node.epoch_time_s + SUSPICION_TIMEOUT_S)
+
+
+def _find_parents_with_capacity(node: NodeState, channel: Channel) -> list[int]:
+    """Return the sources of all links that would admit `channel`: the origin, then other sites, widest link first."""
+    plan, nodes, links = node.plan, node.plan.directory.nodes, node.incoming_links
+    origin, load = plan.get_assignment(channel.index).node, compute_channel_load(plan.get_descriptor(channel.index))
+    sources = [
+        source
+        for source, link in links.items()
+        if (nodes[source].role == "edge" or source == origin)
+        and source not in channel.tried_parents
+        and can_admit_load(link.row, add_load(load, (sum(each.rate_kbps for each in link.upstreams.values()), 0, 0)))
+    ]
+    return sorted(sources, key=lambda each: (each != origin, each in plan.site_edges, -links[each].row.limit_kbps))
+
+
+def _has_failed_primary_path(channel: Channel) -> bool:
+    """A repair that arrives along the primary plane follows a new epoch, which has reserved that plane for it."""
+    if channel.last_parent != NO_NODE:
+        return channel.last_parent == channel.parents[0]
+    return any(each.kind is RequestKind.REPAIR and each.is_backup for each in channel.waiting_downstreams.values())
+
+
+def _depends_on_node(channel: Channel, peer: int) -> bool:
+    """Return whether `peer` is a child, other than one that is about to switch to its own alternative."""
+    downstream = channel.downstreams.get(peer)
+    return downstream is not None and not (downstream.phase is Phase.GRANTED and downstream.has_alternative)

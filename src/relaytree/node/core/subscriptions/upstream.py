@@ -1,0 +1,803 @@
+"""The child's side of subscriptions: joins, repairs and make-before-break moves.
+
+Messages only record facts. `update_upstreams` then derives every request from the channel's state, so the order in
+which failures, epochs and answers arrive does not matter.
+"""
+
+import contextlib
+import math
+
+from relaytree.model.node_plan import NO_NODE
+from relaytree.model.origin_assignment import EPOCH_SHIFT
+from relaytree.model.rate_requests import Purpose
+from relaytree.model.refusal import Refusal
+from relaytree.model.topology import DEFAULT_DELAY_BOUND_MS
+from relaytree.node import timing
+from relaytree.node.core.buffers.expiry_history import decode_history
+from relaytree.node.core.buffers.ranges import OPEN_END, FrameRange
+from relaytree.node.core.forwarding import clock_notices, frames, replays
+from relaytree.node.core.state import (
+    Channel,
+    IncomingLink,
+    NodeState,
+    Phase,
+    Standby,
+    Upstream,
+    has_count_changed,
+)
+from relaytree.node.core.subscriptions import admission_probes, missing_frames, moves
+from relaytree.node.core.subscriptions.missed_failovers import select_first_sequence
+from relaytree.node.core.subscriptions.parent_selection import (
+    Demand,
+    compute_demand,
+    find_fallback_parents,
+    find_substitute_relays,
+    get_usable_link,
+    has_alternative,
+    is_epoch_overdue,
+    is_new_load,
+    is_replacing_failed_relay,
+    requires_fallback,
+    select_parent,
+    select_parent_for_late_path,
+)
+from relaytree.node.core.subscriptions.revocation import check_path_delay
+from relaytree.node.core.wire import (
+    AdmissionNotice,
+    AdmissionState,
+    ClockNotice,
+    CycleProbe,
+    Grant,
+    Keepalive,
+    LinkProtocolError,
+    MessageKind,
+    PathNotice,
+    PathState,
+    Ping,
+    Prepare,
+    Ready,
+    Refuse,
+    ReplayLimit,
+    RequestKind,
+    Subscribe,
+    Unsubscribe,
+    UpdateDemand,
+)
+
+# Ends a request or a probe that circulates among nodes whose epochs disagree.
+MAX_HOP_COUNT = 64
+# As a share of a channel's rate. Successive epochs change limits by less without any new route.
+_MIN_RAISE_SHARE = 0.05
+
+ChannelMessage = Ready | Keepalive | Grant | AdmissionNotice | Refuse | PathNotice | ReplayLimit | ClockNotice
+
+
+def _is_outdated(candidate: Upstream) -> bool:
+    """Return whether a catch-up has put the channel behind its origin since the request."""
+    return candidate.channel.is_behind_origin and not (candidate.is_behind_origin or candidate.phase is Phase.READY)
+
+
+def _is_repaired_above(channel: Channel, demand: Demand) -> bool:
+    """Return whether the node waits for its backup parent, which is repairing the path."""
+    active = channel.active
+    is_lost = active is not None and active.path_state is PathState.LOST and active.link.source == channel.parents[1]
+    return is_lost and demand.requires_backup
+
+
+def _find_next_sequence(upstream: Upstream) -> int | None:
+    """Return where a catch-up continues. A relay that has no frame yet starts where its children are."""
+    channel, is_move = upstream.channel, upstream.kind is RequestKind.MOVE
+    if channel.buffer.last_sequence:
+        is_catching_up = channel.pacing_state.is_delayed if is_move else channel.is_behind_origin
+        return channel.buffer.last_sequence + 1 if is_catching_up or (channel.has_takeover and not is_move) else None
+    children = (each for each in channel.waiting_downstreams.values() if is_move or each.kind is not RequestKind.MOVE)
+    return min(filter(None, (each.next_sequence for each in children)), default=None)
+
+
+def _adopt_takeover(channel: Channel) -> None:
+    """A relay that has no frame yet continues the catch-up of its children."""
+    if not channel.buffer.last_sequence:
+        channel.has_takeover = any(each.has_takeover for each in channel.waiting_downstreams.values())
+
+
+def _estimate_send_time_s(link: IncomingLink, now_s: float) -> float:
+    """Return when the source sent the latest bytes of `link`."""
+    return min(link.receive_time_s, now_s) - (link.row.fixed_delay_ms + link.delay.excess_ms) / 1000
+
+
+def _record_failure_time(channel: Channel, link: IncomingLink | None, now_s: float) -> None:
+    """`link` is from the lost parent. A second failure within `RECOVERY_BOUND_S` belongs to the same outage."""
+    if link is None or now_s < channel.failure_time_s + timing.RECOVERY_BOUND_S:
+        return
+    if channel.active is not None and channel.active.notified_state is not PathState.HEALTHY:
+        channel.failure_time_s = channel.active.failure_time_s
+    else:
+        channel.failure_time_s = _estimate_send_time_s(link, now_s)
+
+
+class UpstreamManager:
+    def __init__(self, node: NodeState) -> None:
+        self._node = node
+        self._subscription_id = node.incarnation
+
+    def handle_message(self, link: IncomingLink, message: ChannelMessage) -> None:
+        upstream = link.upstreams.get(message.channel)
+        if upstream is None:
+            return
+        channel = upstream.channel
+        # Messages of a subscription that this node has closed may still arrive. They precede the next grant.
+        if isinstance(message, Ready | Grant | Refuse):
+            if message.subscription_id == upstream.subscription_id:
+                self._handle_answer(upstream, message)
+                self._node.mark_changed(channel)
+        elif isinstance(message, AdmissionNotice):
+            upstream.parent_admission_state = min(upstream.parent_admission_state, message.state)
+            admission_probes.update_probes(self._node, [channel], self._node.clock())
+            self._node.mark_changed(channel)
+        elif upstream.phase is Phase.STANDBY:
+            moves.hold_message(upstream, message)
+            self._node.mark_changed(channel)
+        elif upstream.phase is not Phase.GRANTED:
+            return
+        elif isinstance(message, Keepalive):
+            frames.receive_keepalive(self._node, upstream, message)
+        elif isinstance(message, PathNotice):
+            upstream.notified_state, upstream.delay_ms = message.state, message.delay_ms
+            upstream.excess_delay_ms = message.excess_delay_ms
+            age_ms = math.inf if message.failure_age_ms is None else message.failure_age_ms
+            upstream.failure_time_s = _estimate_send_time_s(link, self._node.clock()) - age_ms / 1000
+            upstream.watermark = max(upstream.watermark, message.watermark)
+            channel.is_notice_due |= message.last_sequence > channel.buffer.last_sequence
+            if upstream is channel.active:
+                self._adopt_slowness(upstream, message.is_slow, message.slowdown_age_ms)
+            channel.buffer.note_sequence(message.last_sequence)
+            channel.buffer.note_keyframe(message.keyframe_sequence)
+            self._node.mark_changed(channel)
+        elif isinstance(message, ClockNotice):
+            upstream.clock_offsets_ms = message.offsets_ms
+            clock_notices.adopt_parent_offsets(self._node, upstream)
+        elif upstream is channel.active:
+            replays.receive_replay_limit(self._node, channel, message)
+
+    def handle_cycle_probe(self, channel: Channel, probe: CycleProbe) -> None:
+        """Requests that alternate between the two planes can wait for each other in a cycle, until they time out."""
+        node, upstream = self._node, channel.candidate or channel.active
+        if channel.is_healthy or upstream is None or probe.hop_count > MAX_HOP_COUNT:
+            return
+        # The probe can arrive with the request that makes this node leave `active`, before its next update.
+        if upstream is channel.active and self._will_request_other_parent(channel):
+            return
+        if probe.initiator != node.plan.index:
+            self._send_cycle_probe(upstream, probe)
+        elif upstream is channel.candidate and probe.subscription_id in (None, upstream.subscription_id):
+            name = node.get_node_name(upstream.link.source)
+            self.fail_upstream(upstream, Refusal("unreachable", f"{name} waits for {node.plan.name}"))
+
+    def _will_request_other_parent(self, channel: Channel) -> bool:
+        demand = compute_demand(channel)
+        return not _is_repaired_above(channel, demand) and select_parent(self._node, channel, demand) is not None
+
+    def _send_cycle_probe(self, upstream: Upstream, received_probe: CycleProbe | None = None) -> None:
+        """The first node that can ask another site becomes `initiator`. Any other may end all requests of the cycle."""
+        node, channel = self._node, upstream.channel
+        other_link = select_parent(node, channel, compute_demand(channel), excluded_parents=node.plan.site_edges)
+        can_leave = upstream is channel.candidate and other_link is not None
+        probe = CycleProbe(channel.index, node.plan.index, 0, can_leave, upstream.subscription_id)
+        if received_probe is not None:
+            if received_probe.has_alternative or not can_leave:
+                probe = received_probe
+            probe.hop_count = received_probe.hop_count + 1
+        node.send_to_parent(upstream.link, probe)
+
+    def close_upstream(self, upstream: Upstream, is_known_to_parent: bool = False) -> None:
+        """End a subscription at once: its frames are discarded from now on, so no acknowledgement is required."""
+        node, channel, link = self._node, upstream.channel, upstream.link
+        if upstream.is_subscribed:
+            fields = channel.index, link.source, node.plan.index, upstream.subscription_id
+            node.record_subscription_event("subscription_closed", *fields)
+        del link.upstreams[channel.index]
+        channel.leave_hot_path()
+        if upstream is channel.candidate:
+            channel.candidate = None
+        elif upstream is channel.previous:
+            channel.previous = None
+        else:
+            channel.active, channel.previous = channel.previous, None
+            channel.own_pacing_state = upstream.pacing_state
+        if not is_known_to_parent:
+            node.send_to_parent(link, Unsubscribe(channel.index))
+
+    def fail_upstream(self, upstream: Upstream, refusal: Refusal, is_known_to_parent: bool = False) -> None:
+        channel = upstream.channel
+        # A refusal by admission says more than the failure of the other parent.
+        if channel.refusal is None or refusal.reason != "unreachable" or not channel.tried_parents:
+            channel.refusal = refusal
+        if upstream is channel.candidate:
+            # A repair that arrived while a join was pending may use the failure spare that the join was refused.
+            is_superseded = upstream.kind is RequestKind.JOIN and channel.request_kind is RequestKind.REPAIR
+            if not (is_superseded and refusal.reason == "capacity" and channel.overload is None):
+                channel.tried_parents.add(upstream.link.source)
+            is_cut_off = is_known_to_parent and refusal.reason == "unreachable"
+            channel.cut_off_parent = upstream.link.source if is_cut_off else NO_NODE
+        self.close_upstream(upstream, is_known_to_parent)
+        self._node.mark_changed(channel)
+
+    def shed_channel(self, active: Upstream, refusal: Refusal) -> None:
+        self._record_shedding(active, refusal)
+        for upstream in reversed(active.channel.get_upstreams()):
+            if not (upstream.is_repair and upstream.phase is Phase.PENDING):
+                self.close_upstream(upstream)
+        self._node.mark_changed(active.channel)
+
+    def _record_shedding(self, upstream: Upstream, refusal: Refusal) -> None:
+        channel = upstream.channel
+        channel.overload, channel.probe_failure_time_s = refusal, self._node.clock()
+        channel.is_shed |= upstream.phase is Phase.GRANTED
+        if upstream.is_repair:
+            self._node.shed_repair_epochs[channel.index] = self._node.plan.epoch
+        if channel.is_shed:
+            self._node.note_slow_path(channel)
+        if upstream.admission_state:  # No stream depends on it, so nothing is repaired.
+            channel.last_parent = NO_NODE
+
+    def set_parents(self, channel: Channel, parents: tuple[int, int]) -> None:
+        """Adopt the route of an epoch."""
+        candidate, loss_time_s = channel.candidate, channel.loss_time_s
+        # A repair that is still pending yields to a new primary parent, whose path is shorter.
+        is_overdue = loss_time_s is not None and self._node.clock() >= loss_time_s + timing.MAX_RETRY_DELAY_S
+        if candidate is not None and (
+            (is_overdue and parents[0] not in (channel.parents[0], candidate.link.source))
+            or self._is_backup_join_superseded(candidate, parents[0])
+        ):
+            self.close_upstream(candidate)
+        if parents[0] != channel.parents[0] and channel.slowdown_deadline_s < math.inf:
+            self._shorten_replay(channel)
+        elif candidate is not None and parents == channel.parents and self._is_fallback_still_required(candidate):
+            channel.retry_time_s = self._node.clock()  # The parents are asked again after its answer.
+            return
+        # A repair causes an epoch every 0.15 s. Each permits one retry, and only a new route restarts the backoff.
+        retry_count = channel.retry_count if parents == channel.parents and not channel.is_healthy else 0
+        channel.parents = parents
+        self.allow_retry(channel)
+        channel.retry_count = retry_count
+
+    def _is_fallback_still_required(self, candidate: Upstream) -> bool:
+        """Return whether `candidate` is a repair at a third source, and the new epoch raises no parent's limit."""
+        node, parents, rows = self._node, candidate.channel.parents, self._node.plan.incoming_links
+        if not candidate.is_repair or candidate.link.source in parents:
+            return False
+        for parent in rows.keys() & parents:
+            link, min_raise_kbps = node.incoming_links.get(parent), _MIN_RAISE_SHARE * candidate.rate_kbps
+            if link is not None and candidate.channel.index in link.upstreams:
+                continue  # That link has admitted the channel, so its limit is not what the repair lacks.
+            if link is None or rows[parent].limit_kbps > link.row.limit_kbps + min_raise_kbps:  # The former row.
+                return False
+        return True
+
+    def _is_backup_join_superseded(self, candidate: Upstream, primary: int) -> bool:
+        """Return whether the new epoch has raised the join limit of a long link from `primary` for a reported join.
+
+        That epoch also takes the join headroom from the backup path, whose refusal would cost a further round trip.
+        """
+        node, channel = self._node, candidate.channel
+        link, row = node.incoming_links.get(primary), node.plan.incoming_links.get(primary)
+        if link is None or row is None or link is candidate.link or not link.is_reachable:
+            return False
+        round_trip_s = 2 * row.fixed_delay_ms / 1000
+        remaining_s = channel.watch_time_s + timing.ADMISSION_TIMEOUT_S - node.clock()
+        return (
+            candidate.kind is RequestKind.JOIN
+            and channel.is_join_slow
+            and row.join_limit_kbps >= link.row.join_limit_kbps + candidate.rate_kbps  # `link.row` is the former one.
+            and timing.JOIN_REPORT_DELAY_S <= round_trip_s < remaining_s - timing.MIN_RETRY_DELAY_S
+        )
+
+    def _shorten_replay(self, channel: Channel) -> None:
+        """Live frames wait for a replay until its deadline, which counts from the loss and not from the slowdown."""
+        min_deadline_s = self._node.clock() + timing.OVERLAP_DURATION_S + timing.SUSPICION_TIMEOUT_S
+        deadline_s = max(channel.slowdown_deadline_s - timing.SUSPICION_TIMEOUT_S, min_deadline_s)
+        for frame_range in channel.missing_ranges if deadline_s < channel.slowdown_deadline_s else ():
+            if frame_range.purpose is Purpose.LIVE:
+                frame_range.deadline_s = min(frame_range.deadline_s, deadline_s)
+
+    def leave_former_origin(self, channel: Channel, former_origin: int) -> None:
+        """Adopt a new active origin. Only a node that receives from it can exceed the new watermark, and so grant."""
+        assignment = self._node.plan.get_assignment(channel.index)
+        watermark = assignment.epoch << EPOCH_SHIFT
+        if channel.watermark > watermark:
+            return
+        is_late = not self._node.has_leader and self._node.plan.epoch != assignment.epoch
+        # The former origin or a parent may have adopted the epoch first, and closed the subscription.
+        loss_age_s = 0.0 if channel.loss_time_s is None else self._node.clock() - channel.loss_time_s
+        was_served = channel.last_parent != NO_NODE and loss_age_s < timing.OVERLAP_DURATION_S
+        channel.has_missed_failover = is_late and was_served and assignment.is_failover
+        max_silence_s = 2 * timing.SUSPICION_TIMEOUT_S + 1 / self._node.plan.directory.channels[channel.index].fps
+        min_frame_time_s = self._node.clock() - max_silence_s
+        was_live = was_served and channel.buffer.table.has_advanced_since(channel.buffer.slot, min_frame_time_s)
+        channel.was_live_at_failover = was_live and assignment.is_failover
+        for upstream in reversed(channel.get_upstreams()):
+            self.close_upstream(upstream)
+        channel.watermark, channel.loss_time_s = watermark, None
+        if assignment.is_failover:
+            channel.buffer.abandon_frames_before(watermark)
+        if channel.last_parent != NO_NODE:  # The primary parent has not failed, so the repair asks it first.
+            channel.last_parent = former_origin
+        self.set_parents(channel, self._node.plan.get_parents(channel.index))
+
+    def allow_retry(self, channel: Channel) -> None:
+        """Let the channel ask every parent again, because an epoch or a connection has changed what is possible."""
+        channel.tried_parents.clear()
+        channel.retry_time_s, channel.retry_count = 0.0, 0
+        if channel.is_healthy and channel.move_parent == channel.parents[0]:  # Epochs may be a few ms apart.
+            channel.retry_time_s = channel.move_time_s + timing.MIN_RETRY_DELAY_S
+        self._node.mark_changed(channel)
+
+    def update_upstreams(self, channel: Channel, now_s: float) -> PathState:
+        """Open and close subscriptions for a channel that has viewers or children; return the state of its path."""
+        missing_frames.update_ranges(channel, now_s)
+        if channel.candidate is not None and channel.candidate.phase is Phase.STANDBY:
+            self._advance_standby(channel.candidate, now_s)
+        _adopt_takeover(channel)
+        self._close_obsolete_upstreams(channel, now_s)
+        if channel.is_healthy:
+            self._record_recovery(channel, now_s)
+            self._advance_move(channel, now_s)
+            self._update_demand(channel, compute_demand(channel))
+            state = PathState.HEALTHY
+        else:
+            state = self._advance_acquisition(channel, now_s)
+        missing_frames.request_frames(self._node, channel, now_s)
+        return state
+
+    def get_deadline_s(self, channel: Channel, now_s: float) -> float:
+        deadlines_s = [
+            upstream.deadline_s for upstream in (channel.candidate, channel.previous) if upstream is not None
+        ]
+        if channel.candidate is not None and not channel.is_healthy:
+            deadlines_s.append(channel.candidate.probe_time_s)
+        if channel.candidate is not None and channel.candidate.phase in (Phase.READY, Phase.STANDBY):
+            deadlines_s.append(now_s + timing.HEARTBEAT_INTERVAL_S)
+        if channel.is_shed or channel.is_held:
+            deadlines_s.append(now_s + timing.CHECK_INTERVAL_S)
+        elif channel.missing_ranges:
+            deadlines_s += [now_s + timing.SUSPICION_TIMEOUT_S, *(each.deadline_s for each in channel.missing_ranges)]
+        if channel.retry_time_s > now_s:
+            deadlines_s.append(channel.retry_time_s)
+        return min(deadlines_s, default=math.inf)
+
+    def _handle_answer(self, upstream: Upstream, answer: Ready | Grant | Refuse) -> None:
+        if isinstance(answer, Refuse):
+            if answer.is_overload:
+                self._record_shedding(upstream, answer.refusal)
+            self.fail_upstream(upstream, answer.refusal, is_known_to_parent=True)
+        elif upstream.phase is not (Phase.PREPARING if isinstance(answer, Ready) else Phase.PENDING):
+            raise LinkProtocolError(f"{type(answer).__name__} for channel {answer.channel} in {upstream.phase}")
+        elif isinstance(answer, Ready):
+            upstream.phase = Phase.READY
+        elif (
+            answer.admission_state is AdmissionState.ABOVE_CAPACITY
+            and upstream.is_repair
+            and upstream.channel.loss_time_s is not None
+        ):
+            refusal = upstream.channel.overload = upstream.channel.overload or admission_probes.describe_probe(
+                self._node
+            )
+            self.fail_upstream(upstream, refusal)
+        elif upstream.kind is RequestKind.MOVE and upstream.channel.is_healthy and _is_outdated(upstream):
+            self.close_upstream(upstream)
+        else:
+            self._handle_grant(upstream, answer)
+
+    def _handle_grant(self, upstream: Upstream, grant: Grant) -> None:
+        channel, now_s = upstream.channel, self._node.clock()
+        upstream.last_sequence = upstream.grant_sequence = grant.state.last_sequence
+        upstream.delay_ms, upstream.excess_delay_ms = grant.delay_ms, grant.excess_delay_ms
+        upstream.grant_time_s, upstream.deadline_s = now_s, math.inf
+        admission_probes.record_upstream_grant(self._node, upstream, grant.admission_state, now_s)
+        if upstream.kind is RequestKind.MOVE and channel.is_healthy:
+            upstream.phase, upstream.standby = Phase.STANDBY, Standby(grant, now_s, now_s)
+        else:
+            self._activate_upstream(upstream, grant)
+
+    def _advance_standby(self, upstream: Upstream, now_s: float) -> None:
+        node, channel, standby = self._node, upstream.channel, upstream.standby
+        assert standby is not None
+        decision = moves.decide_move(node, upstream, now_s)
+        if decision is moves.Decision.COMPLETE:
+            self._activate_upstream(upstream, standby.grant)
+            for message in standby.messages:
+                if isinstance(message, Keepalive | PathNotice | ReplayLimit | ClockNotice):
+                    self.handle_message(upstream.link, message)
+                elif message[0] == MessageKind.FRAME:
+                    frames.receive_live_frame(node, upstream, message)
+                else:
+                    with contextlib.suppress(LinkProtocolError):  # It contradicts a fragment of the old parent.
+                        frames.receive_fragment(node, upstream, message)
+            missing_frames.update_ranges(channel, now_s)
+        elif decision is moves.Decision.ABANDON:
+            if upstream.is_healthy and now_s < upstream.admission_time_s:
+                node.avoid_link(upstream.link, timing.AVOIDANCE_DURATION_S)
+            name = node.get_node_name(upstream.link.source)
+            self.fail_upstream(upstream, Refusal("unreachable", f"the path through {name} does not carry the channel"))
+        elif channel.active is not None:  # No parent has a lower watermark, so no descendant has a higher one.
+            channel.watermark = max(channel.watermark, min(channel.active.watermark, upstream.watermark))
+
+    def _activate_upstream(self, upstream: Upstream, grant: Grant) -> None:
+        node, channel, now_s = self._node, upstream.channel, self._node.clock()
+        upstream.phase, upstream.standby = Phase.GRANTED, None
+        self._adopt_slowness(upstream, grant.is_slow)
+        channel.active, channel.previous, channel.candidate = upstream, channel.active, None
+        if (previous := channel.previous) is not None:
+            overlap_s = timing.GAP_TIMEOUT_S if upstream.is_repair else timing.OVERLAP_DURATION_S
+            previous.deadline_s = now_s + overlap_s
+            upstream.overlap_sequence = max(channel.buffer, default=previous.grant_sequence) + 1
+        if channel.previous is not None and channel.previous.is_healthy:
+            frames.receive_keepalive(node, upstream, grant.state)  # It may have overtaken its copy on the old path.
+        else:
+            frames.receive_channel_state(upstream, grant.state)
+        channel.buffer.note_keyframe(grant.keyframe_sequence)
+        channel.buffer.parent_retained_range = grant.retained_range
+        channel.buffer.parent_expiry_history = decode_history(grant.expiry_ages, now_s)
+        if channel.listener is None and not channel.queues:  # No stream lacks the frames before the grant.
+            channel.buffer.take_new_holes()
+        if previous is None or not previous.is_healthy:
+            is_repetition = channel.has_missed_failover or self._is_late_failover(channel, grant)
+            definition = node.plan.directory.channels[channel.index]
+            replay_limit = select_first_sequence(channel, definition, grant) if is_repetition else grant.replay_limit
+            channel.has_missed_failover = channel.was_live_at_failover = False
+            channel.buffer.abandon_frames_before(replay_limit)
+            replays.forward_replay_limit(node, channel)
+        channel.tried_parents.clear()
+        channel.retry_time_s, channel.retry_count = now_s + timing.OVERLAP_DURATION_S, 0
+        if upstream.link.source == channel.parents[0]:
+            channel.retry_time_s = 0.0
+        node.counters.repair_count += upstream.kind is RequestKind.REPAIR
+        node.counters.switchover_count += upstream.kind is RequestKind.MOVE and channel.previous is not None
+        if channel.watcher is not None and (channel.listener is None or channel.loss_time_s is not None):
+            channel.listener = channel.watcher
+            channel.listener.handle_grant(upstream.grant_sequence)
+
+    def _is_late_failover(self, channel: Channel, grant: Grant) -> bool:
+        """Return whether the new origin's first frames would be late for streams that the former one kept live."""
+        if not channel.was_live_at_failover:
+            return False
+        plan, definition = self._node.plan, self._node.plan.directory.channels[channel.index]
+        first_sequence = plan.get_assignment(channel.index).epoch << EPOCH_SHIFT
+        age_s = (grant.state.last_sequence - first_sequence) / definition.fps
+        is_retained_gop = grant.keyframe_sequence == first_sequence  # It is numbered at once, and players require it.
+        return not is_retained_gop and 1000 * age_s + grant.delay_ms > definition.delay_bound_ms
+
+    def _adopt_slowness(self, upstream: Upstream, is_parent_path_slow: bool, age_ms: int | None = None) -> None:
+        node, link, now_s = self._node, upstream.link, self._node.clock()
+        if is_parent_path_slow:
+            node.note_slow_path(upstream.channel, None if age_ms is None else now_s - age_ms / 1000)
+        elif _is_gap_overdue(upstream.channel, now_s):
+            upstream.channel.late_repair_time_s = now_s
+            node.note_slow_path(upstream.channel)
+        elif now_s < upstream.channel.late_repair_time_s + timing.PARENT_TIMEOUT_S:
+            return
+        elif not (link.is_slow(now_s) or link.capacity.is_lagging or node.overload.is_shortage_widespread(now_s)):
+            upstream.channel.slow_path_time_s = -math.inf
+
+    def _close_obsolete_upstreams(self, channel: Channel, now_s: float) -> None:
+        active, previous, candidate = channel.active, channel.previous, channel.candidate
+        if candidate is not None and now_s >= candidate.deadline_s and candidate.link.capacity.is_lagging:
+            channel.overload = admission_probes.describe_shortage(self._node, candidate.link, candidate.link.capacity)
+            self.fail_upstream(candidate, channel.overload)
+        elif candidate is not None and (candidate.link.is_silent or now_s >= candidate.deadline_s):
+            name = self._node.get_node_name(candidate.link.source)
+            self.fail_upstream(candidate, Refusal("unreachable", f"{name} did not answer {self._node.plan.name}"))
+        elif candidate is not None and self._has_crossed_request(candidate):
+            name = self._node.get_node_name(candidate.link.source)
+            self.fail_upstream(candidate, Refusal("unreachable", f"{name} does not receive the channel either"))
+        if active is None or previous is None:
+            return
+        if previous.is_healthy and not active.is_healthy:
+            self.close_upstream(active)
+        elif (
+            not missing_frames.is_frame_missing(channel, active.grant_sequence)
+            or (previous.is_healthy and channel.buffer.has_frames(active.overlap_sequence, active.grant_sequence))
+            or now_s >= previous.deadline_s
+            or not active.is_healthy
+            # A suspected parent may still deliver the missing frames, but a relay must not stay frozen for them.
+            or (not previous.is_healthy and channel.downstreams)
+            or previous.notified_state is PathState.FAILED  # It may need this node as its parent.
+        ):
+            self.close_upstream(previous)
+
+    def _has_crossed_request(self, candidate: Upstream) -> bool:
+        """Return whether the requested parent has meanwhile asked this node, which does not receive the channel.
+
+        A move also yields to that parent's repair, which the node's frozen watermark would delay.
+        """
+        downstream = candidate.channel.waiting_downstreams.get(candidate.link.source)
+        if downstream is None or downstream.kind is RequestKind.MOVE:
+            return False
+        is_yielding = candidate.kind is RequestKind.MOVE and downstream.kind is RequestKind.REPAIR
+        return is_yielding or not candidate.channel.is_healthy
+
+    def _record_recovery(self, channel: Channel, now_s: float) -> None:
+        assert channel.active is not None
+        if channel.loss_time_s is not None:
+            channel.retry_count = 0  # The failed repairs must not lengthen the backoff of a move.
+            if channel.candidate is not None:
+                channel.candidate.probe_time_s = now_s + timing.CYCLE_PROBE_INTERVAL_S
+        channel.last_parent = channel.active.link.source
+        channel.loss_time_s = channel.refusal = channel.notified_refusal = channel.overload = None
+        channel.is_blocked = channel.is_shed = channel.is_held = False
+
+    def _advance_move(self, channel: Channel, now_s: float) -> None:
+        node, candidate = self._node, channel.candidate
+        assert channel.active is not None
+        primary, is_late = channel.parents[0], check_path_delay(node, channel) is not None
+        if candidate is not None:
+            if candidate.kind is RequestKind.MOVE and candidate.link.source == primary and not _is_outdated(candidate):
+                if candidate.phase is Phase.READY:
+                    self._subscribe_if_timely(candidate, 0, now_s)
+                return
+            if (is_late and candidate.is_repair) or self._is_repair_required(candidate, now_s):
+                return
+            self.close_upstream(candidate)
+        if is_late:
+            self._repair_late_path(channel, now_s)
+            return
+        if channel.tried_parents:
+            channel.tried_parents.clear()
+            # The frames that a catch-up lacks are about to expire at the new parent.
+            max_delay_s = timing.MAX_RETRY_DELAY_S if channel.is_behind_origin else timing.AVOIDANCE_DURATION_S
+            self._schedule_retry(channel, now_s, max_delay_s)
+        if channel.active.link.source == primary or channel.previous is not None or now_s < channel.retry_time_s:
+            return
+        link = get_usable_link(node, channel, primary)
+        if (delay_s := self._compute_move_delay_s(channel.active, now_s)) > 0:
+            channel.retry_time_s = now_s + delay_s
+        elif link is not None:
+            channel.move_parent, channel.move_time_s = primary, now_s
+            self._open_upstream(channel, link, Demand(RequestKind.MOVE, 0, False), now_s)
+
+    def _repair_late_path(self, channel: Channel, now_s: float) -> None:
+        """Ask the other parents before a path that exceeds the delay bound is revoked. Each grant checks that bound."""
+        channel.retry_time_s = min(channel.retry_time_s, now_s + timing.OVERLAP_DURATION_S)
+        if channel.previous is not None or now_s < channel.retry_time_s:
+            return
+        if (link := select_parent_for_late_path(self._node, channel)) is not None:
+            self._open_upstream(channel, link, Demand(RequestKind.REPAIR, 0, True), now_s)
+        else:
+            channel.tried_parents.clear()
+            self._schedule_retry(channel, now_s, timing.MAX_RETRY_DELAY_S)
+
+    def _is_repair_required(self, candidate: Upstream, now_s: float) -> bool:
+        """Return whether a repair outlasts the recovery of the primary path, which may lack rate for a replay.
+
+        After a recent epoch it does not: the planner grants that rate, and has sized only the primary path for the
+        failure. A relay waits only until its next cycle probe is due, because its frozen watermark delays all grants.
+        """
+        channel = candidate.channel
+        return (
+            candidate.kind is RequestKind.REPAIR
+            and candidate.link.source == channel.parents[1]
+            and now_s > self._node.epoch_time_s + timing.OVERLAP_DURATION_S
+            and (not channel.downstreams or now_s < candidate.probe_time_s)
+            and missing_frames.is_frame_missing(channel, OPEN_END)
+        )
+
+    def _compute_move_delay_s(self, active: Upstream, now_s: float) -> float:
+        """Return how long the channel waits before it moves to its primary parent, which doubles its load at first."""
+        channel, link = active.channel, self._node.incoming_links.get(active.channel.parents[0])
+        if link is None:
+            return 0.0
+        if link.is_avoided(now_s) and not active.link.is_avoided(now_s):
+            return min(link.avoidance_end_s - now_s, timing.RECOVERY_BOUND_S)
+        refusal = admission_probes.check_admission(self._node, channel, link, RequestKind.MOVE, now_s)
+        if refusal or self._node.overload.is_ingress_limited(now_s):
+            return timing.MAX_RETRY_DELAY_S
+        is_replaying = missing_frames.is_frame_missing(channel, active.grant_sequence, Purpose.KEYFRAME)
+        is_replaying &= not channel.is_path_slow(now_s)
+        # The backup link has the rate for the replay.
+        return timing.MIN_RETRY_DELAY_S if is_replaying and active.link.source == channel.parents[1] else 0.0
+
+    def _advance_acquisition(self, channel: Channel, now_s: float) -> PathState:
+        node, active = self._node, channel.active
+        demand = compute_demand(channel)
+        if channel.loss_time_s is None and channel.last_parent != NO_NODE:
+            channel.loss_time_s, deadline_s = now_s, now_s + timing.REPAIR_DURATION_S
+            _record_failure_time(channel, node.incoming_links.get(channel.last_parent), now_s)
+            lost_range = FrameRange(channel.buffer.last_sequence + 1, OPEN_END, Purpose.LIVE, deadline_s)
+            missing_frames.require_frames(channel, lost_range, now_s)
+            self.allow_retry(channel)
+            if not demand.requires_backup:
+                self._probe_link(node.incoming_links.get(channel.parents[1]), now_s)
+        # A new round would abandon a pending request to a deputy or a bypass, for parents that have just failed.
+        is_retry_due = channel.is_blocked and channel.candidate is None and 0 < channel.retry_time_s <= now_s
+        if demand.kind > channel.request_kind or is_retry_due:
+            channel.tried_parents.clear()
+            channel.retry_time_s = 0.0
+        channel.request_kind = demand.kind
+        candidate = channel.candidate
+        if candidate is not None and self._is_candidate_obsolete(candidate, demand):
+            self.close_upstream(candidate)
+        elif candidate is not None and candidate.phase is Phase.READY:
+            self._subscribe_if_timely(candidate, demand.hop_count, now_s)
+        elif candidate is not None and now_s >= candidate.probe_time_s:
+            candidate.probe_time_s = now_s + timing.CYCLE_PROBE_INTERVAL_S
+            if channel.downstreams:
+                self._send_cycle_probe(candidate)
+        is_repaired_above = _is_repaired_above(channel, demand)
+        if channel.candidate is None and not is_repaired_above:
+            self._request_channel(channel, demand, now_s)
+        self._update_demand(channel, demand)
+        if channel.candidate is not None or is_repaired_above:
+            return PathState.LOST
+        if active is not None and active.is_leaving:
+            # Without a request of its own, the node waits for its children to leave or to depend on it.
+            active.is_leaving = not demand.requires_backup
+            if not active.is_leaving:
+                node.mark_changed(channel)
+            return PathState.LOST
+        self._block_channel(channel, now_s)
+        is_failed = demand.requires_backup and (active is None or active.path_state is PathState.FAILED)
+        return PathState.FAILED if is_failed else PathState.LOST
+
+    def _request_channel(self, channel: Channel, demand: Demand, now_s: float) -> None:
+        node, overload = self._node, None
+        link = select_parent(node, channel, demand)
+        if link is not None and (is_new_load(channel) or channel.is_path_slow(now_s)):
+            overload = admission_probes.check_admission(node, channel, link, demand.kind, now_s)
+            if overload and (other_link := self._find_other_repair_link(channel, demand, link, now_s)):
+                link, overload = other_link, None
+        if link is not None and not (channel.is_shed or channel.tried_parents):  # A new round of requests starts.
+            channel.refusal, channel.overload = channel.overload or channel.refusal, None
+        channel.overload, channel.is_held = channel.overload or overload, overload is not None
+        if link is not None and overload is None:
+            if demand.kind is RequestKind.JOIN and is_replacing_failed_relay(node, channel, link.source):
+                demand = demand._replace(kind=RequestKind.REPAIR)
+            self._open_upstream(channel, link, demand, now_s)
+
+    def _find_other_repair_link(
+        self, channel: Channel, demand: Demand, vetoed_link: IncomingLink, now_s: float
+    ) -> IncomingLink | None:
+        node, excluded_parents = self._node, {vetoed_link.source}
+        while demand.kind is RequestKind.REPAIR and (link := select_parent(node, channel, demand, excluded_parents)):
+            if admission_probes.check_admission(node, channel, link, demand.kind, now_s) is None:
+                return link
+            excluded_parents.add(link.source)
+        return None
+
+    def _probe_link(self, link: IncomingLink | None, now_s: float) -> None:
+        """Test the backup link while the children try theirs, so that silent backups are found at the same time."""
+        if (
+            link is not None
+            and link.connection is not None
+            and not (link.upstreams or link.is_probed or link.is_silent)
+        ):
+            link.is_probed, link.receive_time_s, link.extra_silence_s = True, now_s + link.answer_delay_s, 0.0
+            link.lag.discard_heartbeat()
+            self._node.send_to_parent(link, Ping(int(now_s * 1000)))
+
+    def _is_candidate_obsolete(self, candidate: Upstream, demand: Demand) -> bool:
+        if candidate.kind is RequestKind.MOVE and demand.kind is not RequestKind.MOVE:
+            return not _is_repaired_above(candidate.channel, demand)  # Then no repair would take its place.
+        source, channel = candidate.link.source, candidate.channel
+        if source in channel.parents or (candidate.is_repair and is_epoch_overdue(self._node, channel)):
+            return False
+        if candidate.kind is RequestKind.JOIN and source in find_substitute_relays(self._node, channel):
+            return False
+        has_usable_parent = any(get_usable_link(self._node, channel, parent) for parent in channel.parents)
+        if candidate.is_repair and not has_usable_parent:
+            return False
+        return source not in find_fallback_parents(self._node, channel)
+
+    def _block_channel(self, channel: Channel, now_s: float) -> None:
+        node = self._node
+        if channel.retry_time_s <= now_s:
+            # After a heal, each estimator on the path admits probes in steps, and a request must pass all in time.
+            is_urgent = channel.overload is not None and channel.loss_time_s is None and channel.retry_count < 5
+            # Each epoch permits a retry. Without epochs, the backoff would outlast the streams that wait.
+            is_urgent |= is_epoch_overdue(node, channel) and not (channel.overload or channel.is_path_slow(now_s))
+            self._schedule_retry(channel, now_s, timing.MAX_RETRY_DELAY_S / (2 if is_urgent else 1))
+            if (
+                channel.loss_time_s
+                and channel.refusal
+                and channel.refusal.reason == "capacity"
+                and not channel.overload
+            ):
+                # Rate may become free at any time, so the last moments of the streams have a retry at each check.
+                start_s = channel.loss_time_s + timing.REPAIR_DURATION_S
+                if now_s < channel.loss_time_s + timing.GAP_TIMEOUT_S:
+                    channel.retry_time_s = min(channel.retry_time_s, max(start_s, now_s + timing.CHECK_INTERVAL_S / 2))
+        if not channel.is_blocked and channel.watcher is not None and channel.overload is None:
+            node.report_callback()
+        channel.is_blocked = True
+        if channel.refusal is None:
+            message = f"{node.plan.name} has no reachable parent with a reservation in epoch {node.plan.epoch}"
+            channel.refusal = Refusal("unreachable", message)
+
+    def _schedule_retry(self, channel: Channel, now_s: float, max_delay_s: float) -> None:
+        delay_s = min(max_delay_s, timing.MIN_RETRY_DELAY_S * 2 ** min(channel.retry_count, 16))
+        channel.retry_time_s = now_s + delay_s * self._node.generator.uniform(0.75, 1.25)
+        channel.retry_count += 1
+
+    def _open_upstream(self, channel: Channel, link: IncomingLink, demand: Demand, now_s: float) -> None:
+        node = self._node
+        # An idle link carries no heartbeats, so its silence counts from the expected answer.
+        if not link.upstreams and not link.is_probed:
+            link.receive_time_s, link.extra_silence_s = now_s + link.answer_delay_s, 0.0
+            link.lag.discard_heartbeat()
+        self._subscription_id += 1
+        deadline_s = now_s + timing.PREPARE_TIMEOUT_S + self._compute_extra_timeout_s(channel, link)
+        upstream = Upstream(channel, link, self._subscription_id, demand.kind, Phase.PREPARING, deadline_s)
+        channel.candidate = link.upstreams[channel.index] = upstream
+        upstream.rate_kbps = node.plan.get_descriptor(channel.index).mean_kbps
+        admission_probes.add_upstream(node, upstream, now_s)
+        if demand.kind is RequestKind.MOVE:
+            if len(link.upstreams) == 1:  # The answer precedes `Ready`.
+                node.send_to_parent(link, Ping(int(now_s * 1000)))
+            prepare = Prepare(channel.index, upstream.subscription_id, demand.hop_count, node.plan.epoch or 0)
+            prepare.is_behind_origin = upstream.is_behind_origin = channel.is_behind_origin
+            prepare.next_sequence, prepare.has_takeover = _find_next_sequence(upstream), channel.has_takeover
+            if not channel.buffer.last_sequence:  # It has no stream that a parent's lag would delay.
+                prepare.is_behind_origin = prepare.next_sequence is not None
+            node.send_to_parent(link, prepare)
+        else:
+            upstream.has_alternative = has_alternative(node, channel, link.source, demand)
+            self._send_subscribe(upstream, demand.hop_count, now_s)
+            if demand.kind is RequestKind.REPAIR and channel.downstreams and requires_fallback(node, channel):
+                self._send_cycle_probe(upstream)
+
+    def _subscribe_if_timely(self, upstream: Upstream, hop_count: int, now_s: float) -> None:
+        """A move waits while its link is much slower than planned. It is reported, so an epoch corrects the plan."""
+        link = upstream.link
+        if link.unplanned_delay_ms:
+            link.move_hold_time_s, link.ping_time_s = now_s, min(link.ping_time_s, now_s + timing.HEARTBEAT_INTERVAL_S)
+        elif moves.reserve_window(self._node, upstream, now_s):
+            self._send_subscribe(upstream, hop_count, now_s)
+        else:
+            upstream.deadline_s = now_s + timing.PREPARE_TIMEOUT_S
+
+    def _send_subscribe(self, upstream: Upstream, hop_count: int, now_s: float) -> None:
+        channel = upstream.channel
+        timeout_s = timing.PARENT_TIMEOUT_S + self._compute_extra_timeout_s(channel, upstream.link)
+        upstream.phase, upstream.deadline_s = Phase.PENDING, now_s + timeout_s
+        upstream.probe_time_s = now_s + timing.CYCLE_PROBE_INTERVAL_S
+        is_backup = upstream.link.source == channel.parents[1]
+        fields = upstream.subscription_id, hop_count, upstream.kind, is_backup, upstream.has_alternative
+        upstream.viewer_count = channel.total_viewer_count
+        name = self._node.plan.directory.channels[channel.index].name
+        subscribe = Subscribe(channel.index, *fields, channel.watermark, upstream.viewer_count, name)
+        upstream.is_behind_origin = channel.is_behind_origin
+        subscribe.next_sequence, subscribe.has_takeover = _find_next_sequence(upstream), channel.has_takeover
+        subscribe.next_offset = frames.get_forwarded_size(channel) if subscribe.next_sequence else 0
+        subscribe.is_admission_probe = bool(upstream.admission_state)
+        subscribe.follows_shed_repair = upstream.kind is RequestKind.JOIN and self._has_shed_repair(channel)
+        self._node.send_to_parent(upstream.link, subscribe)
+
+    def _has_shed_repair(self, channel: Channel) -> bool:
+        """Return whether an overload has ended a repair here or below, and no epoch can give its retry a route."""
+        node = self._node
+        was_shed = not node.has_leader and node.shed_repair_epochs.get(channel.index) == node.plan.epoch
+        return was_shed or any(each.follows_shed_repair for each in channel.waiting_downstreams.values())
+
+    def _compute_extra_timeout_s(self, channel: Channel, link: IncomingLink) -> float:
+        """Return how much longer than with the default bound a request may take: to the origin, or for a handshake."""
+        bound_ms = self._node.plan.directory.channels[channel.index].delay_bound_ms
+        round_trip_s = max(min(2 * bound_ms / 1000, timing.CHILD_TIMEOUT_S), link.answer_delay_s)
+        return max(0.0, round_trip_s - 2 * DEFAULT_DELAY_BOUND_MS / 1000)
+
+    def _update_demand(self, channel: Channel, demand: Demand) -> None:
+        count = channel.total_viewer_count
+        for upstream in channel.get_upstreams():
+            is_available = has_alternative(self._node, channel, upstream.link.source, demand)
+            has_changed = is_available != upstream.has_alternative or has_count_changed(upstream.viewer_count, count)
+            if has_changed and upstream.is_subscribed:
+                upstream.has_alternative, upstream.viewer_count = is_available, count
+                update = UpdateDemand(channel.index, is_available, count, *upstream.spare_rates_kbps or (None, 0))
+                self._node.send_to_parent(upstream.link, update)
+
+
+def _is_gap_overdue(channel: Channel, now_s: float) -> bool:
+    """Return whether a shortage that began over 2 s ago has interrupted `channel` for too long for a replay."""
+    if channel.loss_time_s is None or channel.slowdown_deadline_s < math.inf:
+        return False
+    has_shortage = any(each and each.reason == "capacity" for each in (channel.overload, channel.refusal))
+    replay_end_s = channel.loss_time_s + timing.REPAIR_DURATION_S - timing.OVERLAP_DURATION_S
+    return has_shortage and channel.is_path_slow(now_s) and now_s > replay_end_s

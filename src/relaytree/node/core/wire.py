@@ -1,0 +1,360 @@
+"""The messages of a link, after its handshake. The first byte of each is a `MessageKind`; integers are big-endian.
+
+frame     kind, channel (2), watermark (8), ingest time (8), then a record of the frames API. Relays change no byte.
+fragment  the header of a frame, with another kind; offset (4) and size (4) of a part of its payload; then that part.
+control   kind, length (4), then a MessagePack array.
+"""
+
+import struct
+from collections.abc import Iterator
+from enum import IntEnum
+from typing import Annotated, TypeAlias
+
+import msgspec
+
+from relaytree.model.rate_requests import Purpose
+from relaytree.model.records import MAX_FRAME_SIZE_BYTES, RecordKind
+from relaytree.model.refusal import Refusal
+
+# kind, channel, watermark, ingest_time_us, record kind, flags, length, sequence, origin_time_us
+FRAME_HEADER = struct.Struct("!BHQqBBIQQ")
+# The fields that a relay reads: kind, channel, watermark, flags, length, sequence. The counters are read as signed,
+# so that one above the range of `Counter` is negative, and its frame is discarded as old.
+FRAME_ROUTING_HEADER = struct.Struct("!BHq9xBIq8x")
+FRAME_HEADER_SIZE = FRAME_HEADER.size
+MAX_FRAME_MESSAGE_SIZE = FRAME_HEADER_SIZE + MAX_FRAME_SIZE_BYTES
+MESSAGE_HEADER = struct.Struct("!BI")
+FRAGMENT_RANGE = struct.Struct("!II")  # offset, size
+FRAGMENT_HEADER_SIZE = FRAME_HEADER_SIZE + FRAGMENT_RANGE.size
+MAX_CONTROL_SIZE_BYTES = 4096
+MAX_RANGE_COUNT = 128
+MAX_VIEWER_COUNT = 2**32 - 1
+MAX_RATE_KBPS = 2**31 - 1
+
+EXCESS_WATERMARK = 0  # Marks a frame that is stale or has waited too long for rate. It is never forwarded as live.
+
+_FRAME_PREFIX = struct.Struct("!BHQ")
+
+ChannelIndex = Annotated[int, msgspec.Meta(ge=0, le=0xFFFF)]
+Counter = Annotated[int, msgspec.Meta(ge=0, le=2**63 - 1)]
+ShortDuration = Annotated[int, msgspec.Meta(ge=0, le=10_000)]
+ViewerCount = Annotated[int, msgspec.Meta(ge=0, le=MAX_VIEWER_COUNT)]
+SignedTime = Annotated[int, msgspec.Meta(ge=-(2**52), le=2**52)]
+Delay = Annotated[float, msgspec.Meta(ge=0, le=1e9)]
+SequenceRange = tuple[Counter, Counter]  # The first sequence number, and the one after the last.
+# The sequence number after the expired frames, and the frame count and age in ms of each recent expiry, newest first.
+ExpiryAges = tuple[Counter, list[tuple[Counter, ShortDuration]]]
+
+
+class LinkProtocolError(Exception):
+    """The peer sent invalid bytes. Only its connection is closed."""
+
+
+class MessageKind(IntEnum):
+    FRAME = 0
+    FRAGMENT = 1  # Of a frame that travels at low priority.
+    CONTROL = 2
+    LIVE_FRAGMENT = 3
+
+
+class RequestKind(IntEnum):
+    MOVE = 0  # The child has a working parent, and follows its plan.
+    JOIN = 1
+    REPAIR = 2
+
+
+class AdmissionState(IntEnum):
+    """See `subscriptions.admission_probes`. The highest value along a path applies."""
+
+    ADMITTED = 0
+    DOUBTFUL = 1
+    ABOVE_CAPACITY = 2
+
+
+class PathState(IntEnum):
+    """The state of the path from the origin to a node."""
+
+    HEALTHY = 0
+    LOST = 1  # A child that has an alternative parent should use it; the node repairs the path for the others.
+    FAILED = 2  # The node has tried all of its parents.
+
+
+class KeepaliveKind(IntEnum):
+    IDLE = 0  # Only this kind gives viewers a keepalive record.
+    CATCH_UP = 1
+    TAKEOVER = 2  # A catch-up whose backlog is the retained GOP of a publisher that has taken over.
+    STALL = 3  # The request is speculative: its backlog has not reached the origin.
+
+
+class Message(msgspec.Struct, gc=False, array_like=True):
+    pass
+
+
+class Prepare(Message, tag=0):
+    """Asks for admission, and for `Ready` once the parent has adopted `epoch` and made its own move."""
+
+    channel: ChannelIndex
+    subscription_id: Counter
+    hop_count: Counter
+    epoch: Counter
+    is_behind_origin: bool = False  # In a catch-up. Otherwise `Ready` waits while the parent is.
+    next_sequence: Counter | None = None  # As in `Subscribe`. A parent that lacks the channel starts there.
+    has_takeover: bool = False  # As in `Subscribe`.
+
+
+class Subscribe(Message, tag=1):
+    channel: ChannelIndex
+    subscription_id: Counter
+    hop_count: Counter  # The number of nodes that passed this request on without receiving the channel.
+    kind: RequestKind
+    is_backup: bool  # The parent is the child's backup parent.
+    has_alternative: bool
+    watermark: Counter
+    viewer_count: ViewerCount  # At the child and below it.
+    channel_name: str | None = None  # After a loss of epochs, two nodes may give `channel` different names.
+    next_sequence: Counter | None = None  # Where the child continues a catch-up.
+    next_offset: Counter = 0  # The child has this many bytes of that frame's payload.
+    has_takeover: bool = False  # The child's catch-up includes a retained GOP; see `KeepaliveKind.TAKEOVER`.
+    follows_shed_repair: bool = False  # This join may use the failure spare, as that repair did.
+    is_admission_probe: bool = False  # The parent may end it if another child's link lags.
+
+
+class UpdateDemand(Message, tag=2):
+    channel: ChannelIndex
+    has_alternative: bool
+    viewer_count: ViewerCount
+    # While keepalives arrive: the rate above the channel's mean that the widest path to a viewer can carry.
+    spare_kbps: Annotated[int, msgspec.Meta(ge=-MAX_RATE_KBPS, le=MAX_RATE_KBPS)] | None = None
+    min_spare_kbps: Counter = 0  # The same for the narrowest path.
+
+
+class RequestedRange(Message):
+    first_sequence: Counter
+    last_sequence: Counter
+    purpose: Purpose
+    timeout_ms: ShortDuration
+
+
+class RequestFrames(Message, tag=3):
+    """Replaces the subscription's previous request. The parent leaves out the frames that it has already sent."""
+
+    channel: ChannelIndex
+    ranges: Annotated[list[RequestedRange], msgspec.Meta(max_length=MAX_RANGE_COUNT)]
+
+
+class Unsubscribe(Message, tag=4):
+    channel: ChannelIndex
+
+
+class Ping(Message, tag=5):
+    send_time_ms: SignedTime
+    received_size: Counter = 0  # The child has read at least this many bytes since the handshake.
+
+
+class LagReport(Message, tag=13):
+    """Sent at each check while the link has a queue, whose cause may be the parent's egress."""
+
+    lag_ms: ShortDuration
+    is_short: bool  # The link delivers less than its load, and the child has no shortage of its own.
+    short_trunk_site: Counter | None = None  # From a gateway to its standby: the trunk from this site is full.
+    excess_kbps: Annotated[int, msgspec.Meta(ge=0)] = 0  # The load above a capacity for which it has lasting evidence.
+
+
+class Ready(Message, tag=6):
+    channel: ChannelIndex
+    subscription_id: Counter
+
+
+class Keepalive(Message, tag=7):
+    channel: ChannelIndex
+    watermark: Counter
+    origin_watermark: Counter  # Orders the keepalives that arrive over different paths.
+    last_sequence: Counter
+    has_publisher: bool
+    ended_sequence: Counter  # The last frame of the publishers that have ended.
+    is_failover_overdue: bool = False  # The channel is silent although one of its origins has a publisher.
+    requested_kbps: Annotated[int, msgspec.Meta(ge=0, le=MAX_RATE_KBPS)] = 0  # Above the mean, for a catch-up.
+    kind: KeepaliveKind = KeepaliveKind.IDLE
+    # Set in a pacing notice (`forwarding.paced_subscriptions`). Its counters are 0, so an earlier release ignores it.
+    wait_ms: Counter | None = None
+    lag_ms: Counter = 0
+    send_time_ms: SignedTime = 0  # When the origin sent it, on the parent's monotonic clock.
+
+
+class Grant(Message, tag=8):
+    channel: ChannelIndex
+    subscription_id: Counter
+    state: Keepalive  # Every frame above `state.last_sequence` follows.
+    keyframe_sequence: Counter | None
+    replay_limit: Counter  # As in `ReplayLimit`, so that the child asks for no replay that has expired.
+    delay_ms: Delay  # Predicted, from the origin to the child.
+    admission_state: AdmissionState = AdmissionState.ADMITTED
+    is_slow: bool = False  # As in `PathNotice`.
+    excess_delay_ms: Delay = 0.0  # As in `PathNotice`.
+    retained_range: SequenceRange | None = None  # As in `ReplayLimit`.
+    expiry_ages: ExpiryAges | None = None  # As in `ReplayLimit`.
+
+
+class AdmissionNotice(Message, tag=20):
+    """Lowers `Grant.admission_state`."""
+
+    channel: ChannelIndex
+    state: AdmissionState
+
+
+class Refuse(Message, tag=9):
+    channel: ChannelIndex
+    subscription_id: Counter
+    refusal: Refusal
+    is_overload: bool = False  # A node or a link cannot carry its reservation, so a larger one would not help.
+
+
+class PathNotice(Message, tag=10):
+    channel: ChannelIndex
+    state: PathState
+    watermark: Counter
+    last_sequence: Counter
+    delay_ms: Delay
+    keyframe_sequence: Counter | None = None  # The child has missed it if the path has just recovered.
+    is_slow: bool = False  # A node of the path keeps stalling, or a link lags.
+    excess_delay_ms: Delay = 0.0  # Measured above the prediction, from the origin to the parent.
+    slowdown_age_ms: ShortDuration | None = None  # Since `Channel.slowdown_start_s`.
+    failure_age_ms: ShortDuration | None = None  # Since `Channel.failure_time_s`.
+
+
+class ReplayLimit(Message, tag=11):
+    channel: ChannelIndex
+    first_sequence: Counter
+    retained_range: SequenceRange | None = None  # Frames below `first_sequence` that a resume can still request.
+    # By sequence number and on the parent's clock, of the first frames of resumes. Then `first_sequence` is 0.
+    ingest_times_us: dict[Counter, int] | None = None
+    expiry_ages: ExpiryAges | None = None  # They show whether a resume was still buffered at its request.
+
+
+class ClockNotice(Message, tag=27):
+    channel: ChannelIndex
+    offsets_ms: dict[Counter, SignedTime]  # The parent's `OriginClocks.offsets_ms`.
+
+
+class Heartbeat(Message, tag=12):
+    is_sparse: bool  # Until the next heartbeat, the link may be silent for as long as an idle channel is.
+    send_time_ms: SignedTime  # On the sender's monotonic clock, when it was queued behind the live frames.
+    token_wait_ms: ShortDuration = 0  # The part of its delay that the link's reservation causes.
+    is_slow: bool = False  # The sender itself receives or forwards frames late.
+    ping_time_ms: SignedTime | None = None  # Set in the answer to a `Ping`.
+
+
+class CycleProbe(Message, tag=14):
+    """Follows unanswered requests upwards. If it returns to `initiator`, they wait for each other."""
+
+    channel: ChannelIndex
+    initiator: Counter
+    hop_count: Counter
+    has_alternative: bool = False  # `initiator` can leave the cycle for another parent.
+    subscription_id: int | None = None  # Of the request of `initiator`. Earlier releases do not pass it on.
+
+
+ChildMessage: TypeAlias = (
+    Prepare | Subscribe | UpdateDemand | RequestFrames | Unsubscribe | Ping | LagReport | CycleProbe
+)
+ParentMessage: TypeAlias = (
+    Ready | Keepalive | Grant | AdmissionNotice | Refuse | PathNotice | ReplayLimit | ClockNotice | Heartbeat
+)
+
+_encoder = msgspec.msgpack.Encoder()
+_child_decoder: msgspec.msgpack.Decoder[ChildMessage] = msgspec.msgpack.Decoder(ChildMessage)
+_parent_decoder: msgspec.msgpack.Decoder[ParentMessage] = msgspec.msgpack.Decoder(ParentMessage)
+
+
+def encode_message(message: Message) -> bytes:
+    body = _encoder.encode(message)
+    return MESSAGE_HEADER.pack(MessageKind.CONTROL, len(body)) + body
+
+
+def decode_child_message(data: bytes) -> ChildMessage:
+    try:
+        return _child_decoder.decode(data[MESSAGE_HEADER.size :])
+    except (ValueError, RecursionError) as error:
+        raise LinkProtocolError(f"invalid control message: {error}") from error
+
+
+def decode_parent_message(data: bytes) -> ParentMessage:
+    try:
+        return _parent_decoder.decode(data[MESSAGE_HEADER.size :])
+    except (ValueError, RecursionError) as error:
+        raise LinkProtocolError(f"invalid control message: {error}") from error
+
+
+def encode_frame(
+    channel: int,
+    watermark: int,
+    flags: int,
+    sequence: int,
+    origin_time_us: int,
+    payload: bytes | memoryview,
+    ingest_time_us: int = 0,
+) -> bytes:
+    fields = (channel, watermark, ingest_time_us, RecordKind.FRAME, flags, len(payload), sequence, origin_time_us)
+    return FRAME_HEADER.pack(MessageKind.FRAME, *fields) + payload
+
+
+def replace_watermark(frame: bytes | memoryview, channel: int, watermark: int) -> bytes:
+    return _FRAME_PREFIX.pack(MessageKind.FRAME, channel, watermark) + memoryview(frame)[_FRAME_PREFIX.size :]
+
+
+def get_payload_range(message: bytes | memoryview) -> range:
+    """Return the offsets, in its frame's payload, of the bytes at the end of a frame or fragment."""
+    if message[0] == MessageKind.FRAME:
+        return range(len(message) - FRAME_HEADER_SIZE)
+    offset, size = FRAGMENT_RANGE.unpack_from(message, FRAME_HEADER_SIZE)
+    return range(offset, offset + size)
+
+
+def is_end_of_frame(message: bytes | memoryview) -> bool:
+    """Return whether a frame or fragment contains the last byte of its frame."""
+    return bool(get_payload_range(message).stop == FRAME_ROUTING_HEADER.unpack_from(message)[4])
+
+
+def encode_fragment(kind: MessageKind, message: bytes | memoryview, offset: int, max_size: int) -> bytes:
+    """Return the part of a frame or fragment that starts at `offset` of its frame's payload."""
+    view = memoryview(message)
+    start = len(view) - (get_payload_range(view).stop - offset)
+    data = view[start : start + max_size]
+    return b"".join((kind.to_bytes(), view[1:FRAME_HEADER_SIZE], FRAGMENT_RANGE.pack(offset, len(data)), data))
+
+
+def split_frames(buffer: bytes | memoryview) -> Iterator[bytes | memoryview]:
+    """Yield each of the consecutive frames in `buffer`, or all of `buffer` if it starts with another message."""
+    offset = 0
+    while offset < len(buffer):
+        size = (
+            len(buffer) if buffer[offset] else FRAME_HEADER_SIZE + FRAME_ROUTING_HEADER.unpack_from(buffer, offset)[4]
+        )
+        yield buffer[offset : offset + size]
+        offset += size
+
+
+def compute_message_size(prefix: bytes | memoryview) -> int:
+    """Return the size of the message that starts with `prefix`, or of its header if `prefix` is shorter than that."""
+    kind = prefix[0]
+    if kind == MessageKind.FRAME:
+        if len(prefix) < FRAME_HEADER_SIZE:
+            return FRAME_HEADER_SIZE
+        length: int = FRAME_ROUTING_HEADER.unpack_from(prefix)[4]
+        header_size, min_length, max_length = FRAME_HEADER_SIZE, 0, MAX_FRAME_SIZE_BYTES
+    elif kind == MessageKind.CONTROL:
+        if len(prefix) < MESSAGE_HEADER.size:
+            return MESSAGE_HEADER.size
+        length = MESSAGE_HEADER.unpack_from(prefix)[1]
+        header_size, min_length, max_length = MESSAGE_HEADER.size, 1, MAX_CONTROL_SIZE_BYTES
+    elif kind in (MessageKind.FRAGMENT, MessageKind.LIVE_FRAGMENT):
+        if len(prefix) < FRAGMENT_HEADER_SIZE:
+            return FRAGMENT_HEADER_SIZE
+        offset, length = FRAGMENT_RANGE.unpack_from(prefix, FRAME_HEADER_SIZE)
+        payload_size = min(FRAME_ROUTING_HEADER.unpack_from(prefix)[4], MAX_FRAME_SIZE_BYTES)
+        header_size, min_length, max_length = FRAGMENT_HEADER_SIZE, 0, payload_size - offset
+    else:
+        raise LinkProtocolError(f"unknown message kind {kind}")
+    if not min_length <= length <= max_length:
+        raise LinkProtocolError(f"a message of kind {kind} has length={length}; expected {min_length} to {max_length}")
+    return header_size + length

@@ -1,1 +1,0 @@
-"""Subscriptions and the forwarding of frames (sans-I/O)."""

@@ -1,0 +1,160 @@
+"""A TLS session in OpenSSL (sans-I/O).
+
+Invariant: once a `RecordSealer` has the sending key, OpenSSL's output is never returned, so no nonce is sent twice.
+"""
+
+import contextlib
+import functools
+
+from cryptography import x509
+from cryptography.exceptions import UnsupportedAlgorithm
+from cryptography.hazmat.primitives import serialization
+from OpenSSL import SSL
+
+from relaytree.node.io.tls.records import CIPHER_SUITES, HEADER, MAX_PLAINTEXT_BYTES, RecordOpener, RecordSealer
+
+CERTIFICATE_ERRORS = (ValueError, TypeError, UnsupportedAlgorithm, x509.InvalidVersion, SSL.Error, OSError)
+_READ_SIZE_BYTES = 1 << 16
+_SECRET_LABELS = {False: b"CLIENT_TRAFFIC_SECRET_0", True: b"SERVER_TRAFFIC_SECRET_0"}  # By whether the server sends.
+
+
+class TlsSession:
+    """A method raises `ConnectionError` if the session has failed or ended."""
+
+    def __init__(self, context: SSL.Context, is_server: bool = True) -> None:
+        self._connection, self._is_server = SSL.Connection(context), is_server
+        self._secrets: dict[bytes, bytes] = {}
+        self._connection.set_app_data(self._secrets)
+        (self._connection.set_accept_state if is_server else self._connection.set_connect_state)()
+        self.is_established = self._has_tried_takeover = False
+        self.sealer: RecordSealer | None = None  # Callers may use it instead of `encrypt_data`, to share plaintext.
+        self._record_count, self._last_record = 0, b""  # Of the output under the traffic key.
+
+    def continue_handshake(self, data: bytes) -> bytes:
+        """Return the bytes to send."""
+        try:
+            if data:
+                self._connection.bio_write(data)
+            self._connection.do_handshake()
+        except SSL.WantReadError:
+            return self._take_output()
+        except SSL.Error as error:
+            raise ConnectionResetError(f"the TLS handshake has failed: {error!r}") from error
+        output = b"" if self._is_server else self._take_output()  # A client's last flight has the handshake key.
+        self.is_established = True
+        return output + self._take_output()
+
+    def get_peer_uri(self) -> str:
+        certificate = self._connection.get_peer_certificate(as_cryptography=True)
+        assert certificate is not None
+        names = certificate.extensions.get_extension_for_class(x509.SubjectAlternativeName).value
+        return names.get_values_for_type(x509.UniformResourceIdentifier)[0]
+
+    def decrypt_data(self, data: bytes) -> tuple[bytes, bytes]:
+        """Return the plaintext and the bytes to send. `data` may also belong to the handshake."""
+        plaintext = output = b""
+        if self.sealer is not None:
+            self._connection.set_info_callback(functools.partial(_answer_key_update, self.sealer))
+        if self.is_established:
+            self._connection.bio_write(data)
+        else:
+            output = self.continue_handshake(data)
+        try:
+            while self.is_established:
+                plaintext += self._connection.recv(MAX_PLAINTEXT_BYTES)
+        except SSL.WantReadError:
+            output += self._take_output()
+        except SSL.Error as error:
+            raise ConnectionResetError(f"the TLS session has ended: {error!r}") from error
+        return plaintext, output if self.sealer is None else b""
+
+    def encrypt_data(self, data: bytes) -> bytes:
+        """The first `data` that fills a record also sets `sealer`, if the session allows that."""
+        output = b""
+        if not self._has_tried_takeover and len(data) >= MAX_PLAINTEXT_BYTES:
+            output, data = self._encrypt_in_openssl(data[:MAX_PLAINTEXT_BYTES]), data[MAX_PLAINTEXT_BYTES:]
+            self.sealer, self._has_tried_takeover = self._create_sealer(), True
+        if self.sealer is not None:
+            return b"".join([output, *self.sealer.seal_records(self.sealer.split_records(data))])
+        return output + self._encrypt_in_openssl(data)
+
+    def encrypt_final_alert(self) -> bytes:
+        """Return close_notify, or the alert that explains a failed handshake."""
+        if self.sealer is not None:
+            return b"".join(self.sealer.seal_close_notify())
+        with contextlib.suppress(SSL.Error):  # The handshake is incomplete.
+            self._connection.shutdown()
+        return self._take_output()
+
+    def take_traffic_keys(self) -> tuple[RecordSealer, RecordOpener]:
+        """Take over a TLS 1.3 session with another node that has received nothing after its handshake."""
+        cipher_suite = self._connection.get_cipher_name()
+        assert self.is_established and not self._has_tried_takeover and cipher_suite is not None
+        self._has_tried_takeover = True
+        self.sealer = RecordSealer(cipher_suite, self._secrets[_SECRET_LABELS[self._is_server]], self._record_count)
+        return self.sealer, RecordOpener(cipher_suite, self._secrets[_SECRET_LABELS[not self._is_server]], 0)
+
+    def _encrypt_in_openssl(self, data: bytes) -> bytes:
+        assert self.sealer is None
+        try:
+            self._connection.sendall(data)
+        except SSL.Error as error:
+            raise ConnectionResetError(f"the TLS session has ended: {error!r}") from error
+        return self._take_output()
+
+    def _create_sealer(self) -> RecordSealer | None:
+        """Return None with TLS 1.2, if OpenSSL has updated its key, or if the peer has negotiated smaller records."""
+        secret, cipher_suite = self._secrets.get(_SECRET_LABELS[self._is_server]), self._connection.get_cipher_name()
+        if secret is None or cipher_suite not in CIPHER_SUITES:
+            return None
+        record, opener = memoryview(self._last_record), RecordOpener(cipher_suite, secret, self._record_count - 1)
+        self._last_record = b""
+        with contextlib.suppress(ConnectionError):  # The last record proves the key, the sequence number and the size.
+            if opener.open_records(record, memoryview(bytearray(len(record))))[1] == MAX_PLAINTEXT_BYTES:
+                return RecordSealer(cipher_suite, secret, self._record_count)
+        return None
+
+    def _take_output(self) -> bytes:
+        output = b""
+        with contextlib.suppress(SSL.WantReadError):
+            while len(output) % _READ_SIZE_BYTES == 0:
+                output += self._connection.bio_read(_READ_SIZE_BYTES)
+        start = end = 0
+        while self.is_established and end < len(output):
+            start, end = end, end + HEADER.size + HEADER.unpack_from(output, end)[1]
+            self._record_count += 1
+        self._last_record = output[start:end] or self._last_record
+        return output
+
+
+def create_context(pem: bytes) -> SSL.Context:
+    """`pem` has a private key and its certificate chain."""
+    context = SSL.Context(SSL.TLS_METHOD)
+    certificate, *issuers = x509.load_pem_x509_certificates(pem)
+    context.use_certificate(certificate)
+    for issuer in issuers:
+        context.add_extra_chain_cert(issuer)
+    # The key is the operator's own. Validating an RSA key would block a worker for over 50 ms.
+    key = serialization.load_pem_private_key(pem, None, unsafe_skip_rsa_key_validation=True)
+    context.use_privatekey(key)  # type: ignore[arg-type]
+    context.set_min_proto_version(SSL.TLS1_2_VERSION)
+    context.set_cipher_list(b"ECDHE+AESGCM:ECDHE+CHACHA20:ECDHE+AES:!SHA1:!AESCCM")
+    context.set_tls13_ciphersuites(":".join(CIPHER_SUITES).encode())
+    # A viewer's next connection may reach another worker, so sessions are not resumed.
+    context.set_options(SSL.OP_CIPHER_SERVER_PREFERENCE | SSL.OP_NO_RENEGOTIATION | SSL.OP_NO_TICKET)
+    context.set_session_cache_mode(SSL.SESS_CACHE_OFF)
+    context.set_mode(SSL.MODE_RELEASE_BUFFERS)
+    context.set_keylog_callback(_store_traffic_secret)
+    return context
+
+
+def _answer_key_update(sealer: RecordSealer, connection: SSL.Connection, event: int, result: int) -> None:
+    """An info callback. KeyUpdate is the only handshake message that a client may send in an established session."""
+    if event == SSL.SSL_CB_ACCEPT_LOOP:
+        sealer.is_key_update_due = True
+
+
+def _store_traffic_secret(connection: SSL.Connection, line: bytes) -> None:
+    label, _, secret = line.split()
+    if label in _SECRET_LABELS.values():
+        connection.get_app_data()[label] = bytes.fromhex(secret.decode())

@@ -1,1 +1,0 @@
-"""The link protocol and the shaping of each link (sans-I/O)."""

@@ -1,0 +1,366 @@
+"""Whether an edge can serve one more viewer: its declared egress, its workers' CPUs, its network and its memory.
+
+Growing demand is only refused. Streams are ended when output is late nevertheless: first the newest, whose admission
+was a wrong estimate, and then those of the least watched channels. See journal/viewer-capacity.md.
+
+A request may get nothing, so it takes its rate only when its stream starts. It holds CPU capacity while it waits,
+which paces the starts of a burst.
+"""
+
+import asyncio
+import heapq
+import math
+import time
+from collections import Counter, deque
+from collections.abc import Callable
+from dataclasses import dataclass, field
+
+from relaytree.model.node_plan import NodePlan
+from relaytree.model.refusal import Refusal
+from relaytree.model.reports import ViewerShortage
+from relaytree.node.core.streams.viewer import Viewer
+from relaytree.node.timing import AVOIDANCE_DURATION_S, CHECK_INTERVAL_S, RECOVERY_BOUND_S
+from relaytree.node.workers.load import WorkerLoad, compute_load
+from relaytree.node.workers.pool import WorkerPool
+from relaytree.runtime.limits import read_available_memory_bytes
+
+# A request waits this long at a full edge, which also bounds the rate at which refused clients retry.
+_CAPACITY_TIMEOUT_S = RECOVERY_BOUND_S / 5
+# It waits longer for a measurement of the latest viewers' cost, and among more than this many requests of a worker.
+_LONG_CAPACITY_TIMEOUT_S = 0.7 * RECOVERY_BOUND_S
+_MAX_SHORT_QUEUE_LENGTH = 16
+MIN_AVAILABLE_MEMORY_BYTES = 64 << 20
+_MEMORY_CHECK_INTERVAL_S = 0.25
+# A viewer's own network congests only its socket. Above these shares of the streams, the cause is the edge's network.
+_FULL_CONGESTED_SHARE = 0.3
+_OVERLOADED_CONGESTED_SHARE = 0.5
+_NEW_STREAM_AGE_S = AVOIDANCE_DURATION_S
+_SHED_SHARE = 0.1  # Of the streams, per step.
+_NETWORK_SHED_INTERVAL_S = 0.15
+# After an overload of the network, the limit on the rate follows a cubic curve, like the window of TCP CUBIC. In the
+# first time it returns to just below the rate of the overload, and in the second it doubles.
+_NETWORK_RECOVERY_DURATION_S = 60.0
+_NETWORK_DOUBLING_DURATION_S = 120.0
+_RATE_CHECK_INTERVAL_S = 0.5
+_REFUSAL_RETENTION_S = 5.0  # It covers the interval of a refused viewer's retries.
+_RESERVATION_DURATION_S = RECOVERY_BOUND_S / 4  # For the viewer's round trips after a redirect.
+_MAX_REPORTED_FREE_MBPS = 200.0  # Above the rate of any channel for viewers.
+_RATE_TOLERANCE = 0.05  # A smaller relative difference between a received rate and the plan's is noise.
+
+
+@dataclass(eq=False, slots=True)
+class Allocation:
+    """The capacity that one request requires."""
+
+    viewer: Viewer
+    channel: int
+    worker_load: WorkerLoad
+    load: float
+    rate_mbps: float
+    time_s: float  # Of the request.
+    is_streaming: bool = False
+    is_start_expected: bool = True  # Constant while the allocation is held.
+
+
+@dataclass(order=True, slots=True)
+class _WaitingRequest:
+    time_s: float
+    allocation: Allocation = field(compare=False)
+    refusal: asyncio.Future[Refusal | None] = field(compare=False)
+
+
+class ViewerCapacity:
+    def __init__(self, plan: NodePlan, pool: WorkerPool, get_received_mbps: Callable[[int], float | None]) -> None:
+        self._plan, self._pool, self._get_received_mbps = plan, pool, get_received_mbps
+        # What the streams receive above the plan's rates: in sum, and by channel for one stream. Both can be negative.
+        self._excess_mbps = 0.0
+        self._channel_excess_mbps: dict[int, float] = {}
+        self._stream_counts: Counter[int] = Counter()  # By channel.
+        self._rate_time_s = -math.inf
+        self.admitted_mbps = 0.0  # Of the streams.
+        self._pending_mbps = 0.0  # Of the other allocations with `is_start_expected`.
+        # The expiry time and the rate of each request that another edge is redirecting here, and their total rate.
+        self._reservations = deque[tuple[float, float]]()
+        self._reserved_mbps = 0.0
+        self._channel_allocations: dict[int, set[Allocation]] = {}
+        self._rate_epoch: int | None = None  # The allocations have the rates of this epoch.
+        self._allocations: dict[Allocation, None] = {}  # Oldest first.
+        self._available_memory_bytes: int | None = None
+        self._memory_time_s = -math.inf
+        self._network_overload_time_s = -math.inf
+        self._overloaded_mbps = self._relieved_mbps = 0.0  # The admitted rate before and after that overload.
+        self._waiting_requests: dict[WorkerLoad, list[_WaitingRequest]] = {}  # Heaps.
+        self._refused_channel, self._refusal_time_s = 0, -math.inf  # Of the latest `record_refusal` that counted.
+        self._connection_refusal_count, self._connection_refusal_time_s = 0, -math.inf
+        pool.handle_reports = self._shed_overload
+
+    def create_allocation(self, viewer: Viewer, channel: int, worker_load: WorkerLoad, time_s: float) -> Allocation:
+        return Allocation(viewer, channel, worker_load, *self._compute_costs(channel), time_s)
+
+    async def acquire(self, allocation: Allocation) -> Refusal | None:
+        """Hold `allocation` until `release`, which must also follow a cancellation; or return why it does not fit."""
+        if allocation in self._allocations:  # A cancelled call has succeeded.
+            return None
+        self._update_rates()
+        worker_load = allocation.worker_load
+        if self._find_refusal(allocation) is None and not worker_load.is_awaiting_measurement():
+            self._add_allocation(allocation)
+            return None
+        loop = asyncio.get_running_loop()
+        if worker_load not in self._waiting_requests:
+            loop.call_later(CHECK_INTERVAL_S, self._answer_waiting_requests, worker_load)
+        request = _WaitingRequest(allocation.time_s, allocation, loop.create_future())
+        heapq.heappush(self._waiting_requests.setdefault(worker_load, []), request)
+        return await request.refusal
+
+    def find_full_reason(self) -> Refusal | None:
+        """Return why the edge cannot serve one more viewer like its present ones."""
+        self._update_rates()
+        mean_mbps = self.admitted_mbps / max(len(self._allocations), 1)
+        return self._find_full_cpu_reason(*self._sum_loads()) or self._find_shared_refusal(mean_mbps)
+
+    def record_refusal(self, channel: int) -> None:
+        """Record that a request got 503 `capacity`. That counts only if the edge itself is too full for `channel`."""
+        if self._find_channel_refusal(channel) is not None:
+            self._refused_channel, self._refusal_time_s = channel, time.monotonic()
+
+    def record_connection_refusals(self, total_count: int) -> None:
+        """Record the number of answers 503 `connection_limit` since the start of the process."""
+        if total_count > self._connection_refusal_count:
+            self._connection_refusal_count, self._connection_refusal_time_s = total_count, time.monotonic()
+
+    def find_shortage(self) -> ViewerShortage | None:
+        is_recent = time.monotonic() < self._refusal_time_s + _REFUSAL_RETENTION_S
+        recent_refusal = self._find_channel_refusal(self._refused_channel) if is_recent else None
+        if (refusal := self._pool.get_connection_refusal()) is not None:
+            has_refused = time.monotonic() < self._connection_refusal_time_s + _REFUSAL_RETENTION_S
+            return ViewerShortage(refusal.message, 0.0, has_refused or recent_refusal is not None, refusal.reason)
+        refusal = recent_refusal or (self.find_full_reason() if self._allocations else None)
+        declared_mbps = self._get_declared_limit_mbps() - max(self._excess_mbps, 0.0)
+        free_mbps = min(declared_mbps, self._compute_network_limit_mbps()) - self.admitted_mbps
+        if refusal is None and free_mbps > _MAX_REPORTED_FREE_MBPS:
+            return None
+        if refusal is None:  # A channel above the mean rate of the present viewers may still not fit.
+            message = f"viewer_egress_mbps or viewer network of {self._plan.name}: {free_mbps:.1f} Mbit/s available"
+            return ViewerShortage(message, round(1000 * free_mbps, 0), False)
+        if self._find_full_cpu_reason(*self._sum_loads()) or self._find_shared_refusal(0.0):
+            free_mbps = 0.0
+        return ViewerShortage(refusal.message, round(1000 * free_mbps, 0), recent_refusal is not None)
+
+    def _find_channel_refusal(self, channel: int) -> Refusal | None:
+        _, rate_mbps = self._compute_costs(channel)
+        return self._find_full_cpu_reason(*self._sum_loads()) or self._find_shared_refusal(rate_mbps, channel)
+
+    def get_free_share(self) -> float:
+        """It counts the requests that wait for their start. Other edges compare it with the rate of their channel."""
+        self._update_rates()
+        load, capacity = self._sum_loads()
+        network_limit_mbps = self._compute_network_limit_mbps()
+        is_network_full = self.admitted_mbps * (1 + 1 / max(len(self._allocations), 1)) > network_limit_mbps
+        if is_network_full or self._find_full_cpu_reason(load, capacity) or self._find_shared_refusal(0.0):
+            return 0.0
+        rate_mbps = self.admitted_mbps + self._compute_expected_mbps()
+        declared_share = (rate_mbps + max(self._excess_mbps, 0.0)) / self._get_declared_limit_mbps()
+        rate_share = max(declared_share, rate_mbps / network_limit_mbps)
+        return min(max(1 - max(load / capacity, rate_share, self._pool.get_connection_share()), 0.0), 1.0)
+
+    def is_oversubscribed(self, allocation: Allocation) -> bool:
+        """Return whether `allocation` would be refused if all the requests that wait for their start preceded it."""
+        rate_mbps = self._compute_expected_mbps() + allocation.rate_mbps
+        return self._find_shared_refusal(rate_mbps, allocation.channel) is not None
+
+    def add_reservation(self, channel: int) -> bool:
+        """Count one viewer of `channel` as waiting for its start, if it fits. That diverts only steered requests."""
+        self._update_rates()
+        _, rate_mbps = self._compute_costs(channel)
+        if self._find_shared_refusal(self._compute_expected_mbps() + rate_mbps, channel) is not None:
+            return False
+        self._reservations.append((time.monotonic() + _RESERVATION_DURATION_S, rate_mbps))
+        self._reserved_mbps = round(self._reserved_mbps + rate_mbps, 9)
+        return True
+
+    def remove_reservation(self, channel: int) -> None:
+        """Remove the oldest reservation for the rate of `channel`, if there is one."""
+        _, rate_mbps = self._compute_costs(channel)
+        if (reservation := next((each for each in self._reservations if each[1] == rate_mbps), None)) is not None:
+            self._reservations.remove(reservation)
+            self._reserved_mbps = round(self._reserved_mbps - rate_mbps, 9)
+
+    def start_stream(self, allocation: Allocation) -> Refusal | None:
+        """Take the rate of `allocation`, and its CPU capacity unless `acquire` has; or return why it does not fit."""
+        self._update_rates()
+        if allocation not in self._allocations:
+            if (refusal := self._find_refusal(allocation)) is not None:
+                return refusal
+            self._add_allocation(allocation)
+        if (refusal := self._find_shared_refusal(allocation.rate_mbps, allocation.channel)) is None:
+            self._count_allocation(allocation, -1)
+            allocation.is_streaming = True
+            self._count_allocation(allocation, 1)
+        return refusal
+
+    def release(self, allocation: Allocation) -> None:
+        """Free `allocation`, unless it is free already."""
+        if allocation in self._allocations:
+            del self._allocations[allocation]
+            self._channel_allocations[allocation.channel].remove(allocation)
+            if not self._channel_allocations[allocation.channel]:
+                del self._channel_allocations[allocation.channel]
+            self._count_allocation(allocation, -1)
+
+    def _compute_expected_mbps(self) -> float:
+        """Return the rate of the requests that wait for their start or have a reservation."""
+        while self._reservations and self._reservations[0][0] <= time.monotonic():
+            self._reserved_mbps = round(self._reserved_mbps - self._reservations.popleft()[1], 9)
+        return self._pending_mbps + (self._reserved_mbps if self._reservations else 0.0)
+
+    def _add_allocation(self, allocation: Allocation) -> None:
+        self._update_rates()
+        allocation.load, allocation.rate_mbps = self._compute_costs(allocation.channel)
+        self._allocations[allocation] = None
+        self._channel_allocations.setdefault(allocation.channel, set()).add(allocation)
+        self._count_allocation(allocation, 1)
+
+    def _count_allocation(self, allocation: Allocation, sign: int) -> None:
+        """Add `allocation` to the sums, or subtract it. Rates are rounded so that no error accumulates."""
+        allocation.worker_load.admitted_load += sign * allocation.load
+        allocation.worker_load.admitted_count += sign
+        if allocation.is_streaming:
+            allocation.worker_load.streaming_load += sign * allocation.load
+            self.admitted_mbps = round(self.admitted_mbps + sign * allocation.rate_mbps, 9)
+            self._excess_mbps += sign * self._channel_excess_mbps.get(allocation.channel, 0.0)
+            self._stream_counts[allocation.channel] += sign
+        elif allocation.is_start_expected:
+            self._pending_mbps = round(self._pending_mbps + sign * allocation.rate_mbps, 9)
+
+    def _compute_costs(self, channel: int) -> tuple[float, float]:
+        """Return the `load` and the `rate_mbps` of a viewer of `channel`."""
+        if channel >= len(self._plan.directory.channels):  # The index is stale, so its viewers are being ended.
+            return 0.0, 0.0
+        rate_kbps = self._plan.get_descriptor(channel).mean_kbps
+        return compute_load(rate_kbps, self._plan.directory.channels[channel].fps), rate_kbps / 1000
+
+    def _update_rates(self) -> None:
+        """Follow the adopted epoch's rates, and the received ones. A channel's allocations have the same costs."""
+        if self._rate_epoch == self._plan.epoch and time.monotonic() < self._rate_time_s + _RATE_CHECK_INTERVAL_S:
+            return
+        self._rate_epoch, self._rate_time_s, self._channel_excess_mbps = self._plan.epoch, time.monotonic(), {}
+        for channel, allocations in self._channel_allocations.items():
+            costs, sample = self._compute_costs(channel), next(iter(allocations))
+            for allocation in allocations if costs != (sample.load, sample.rate_mbps) else ():
+                self._count_allocation(allocation, -1)
+                allocation.load, allocation.rate_mbps = costs
+                self._count_allocation(allocation, 1)
+            excess_mbps = (self._get_received_mbps(channel) or sample.rate_mbps) - sample.rate_mbps
+            if abs(excess_mbps) > _RATE_TOLERANCE * sample.rate_mbps:
+                self._channel_excess_mbps[channel] = excess_mbps
+        self._excess_mbps = sum(self._stream_counts[key] * rate for key, rate in self._channel_excess_mbps.items())
+
+    def _answer_waiting_requests(self, worker_load: WorkerLoad) -> None:
+        requests, now_s = self._waiting_requests[worker_load], time.monotonic()
+        while requests:
+            if not (request := requests[0]).refusal.cancelled():
+                refusal, is_long_wait = self._find_refusal(request.allocation), len(requests) > _MAX_SHORT_QUEUE_LENGTH
+                if refusal is None and worker_load.is_awaiting_measurement():
+                    load, is_long_wait = worker_load.admitted_load, True
+                    refusal = self._describe_full_cpu(load + request.allocation.load, load)
+                if refusal is None:
+                    self._add_allocation(request.allocation)
+                elif now_s < request.time_s + (_LONG_CAPACITY_TIMEOUT_S if is_long_wait else _CAPACITY_TIMEOUT_S):
+                    asyncio.get_running_loop().call_later(CHECK_INTERVAL_S, self._answer_waiting_requests, worker_load)
+                    return
+                request.refusal.set_result(refusal)
+            heapq.heappop(requests)
+        del self._waiting_requests[worker_load]
+
+    def _find_refusal(self, allocation: Allocation) -> Refusal | None:
+        worker_load = allocation.worker_load
+        load, capacity = worker_load.admitted_load + allocation.load, worker_load.estimate_capacity()
+        if load > capacity and worker_load.admitted_count:
+            return self._describe_full_cpu(load, capacity)
+        return self._find_shared_refusal(allocation.rate_mbps, allocation.channel)
+
+    def _find_full_cpu_reason(self, load: float, capacity: float) -> Refusal | None:
+        required_load = load + load / max(len(self._allocations), 1)
+        return self._describe_full_cpu(required_load, capacity) if required_load > capacity else None
+
+    def _sum_loads(self) -> tuple[float, float]:
+        """Return the load and the capacity of the workers that take new connections, started or not."""
+        pool = self._pool
+        loads = [each.load for each in pool.processes] if pool.max_process_count else [pool.local_worker.load]
+        capacity = (pool.max_process_count - len(pool.processes)) * WorkerLoad().estimate_capacity()
+        for each in loads:
+            worker_capacity, viewer_load = each.estimate_capacity(), each.admitted_load / max(each.admitted_count, 1)
+            capacity += worker_capacity if each.admitted_load + viewer_load <= worker_capacity else each.admitted_load
+        return sum(each.admitted_load for each in loads), capacity
+
+    def _get_declared_limit_mbps(self) -> float:
+        return self._plan.directory.nodes[self._plan.index].viewer_limit_mbps
+
+    def _compute_network_limit_mbps(self) -> float:
+        if self._pool.congested_share > _FULL_CONGESTED_SHARE and self._allocations:
+            return self.admitted_mbps
+        age_s = time.monotonic() - self._network_overload_time_s
+        if math.isinf(age_s):
+            return math.inf
+        plateau_mbps = max((1 - _SHED_SHARE) * self._overloaded_mbps, self._relieved_mbps)
+        if age_s < _NETWORK_RECOVERY_DURATION_S:
+            return plateau_mbps - (plateau_mbps - self._relieved_mbps) * (1 - age_s / _NETWORK_RECOVERY_DURATION_S) ** 3
+        return plateau_mbps * (1 + ((age_s - _NETWORK_RECOVERY_DURATION_S) / _NETWORK_DOUBLING_DURATION_S) ** 3)
+
+    def _find_shared_refusal(self, rate_mbps: float, channel: int = -1) -> Refusal | None:
+        """`rate_mbps` is added to the streams, and includes one viewer of `channel`, if that is given."""
+        planned_mbps = self.admitted_mbps + rate_mbps
+        received_mbps = planned_mbps + self._excess_mbps + self._channel_excess_mbps.get(channel, 0.0)
+        for resource, required_mbps, limit_mbps in (
+            ("viewer_egress_mbps", max(planned_mbps, received_mbps), self._get_declared_limit_mbps()),
+            ("congested viewer network", planned_mbps, self._compute_network_limit_mbps()),
+        ):
+            if required_mbps > limit_mbps or limit_mbps <= 0:
+                return self._describe_full_rate(resource, required_mbps, limit_mbps)
+        if (now_s := time.monotonic()) > self._memory_time_s + _MEMORY_CHECK_INTERVAL_S:
+            self._available_memory_bytes, self._memory_time_s = read_available_memory_bytes(), now_s
+        if self._available_memory_bytes is not None and self._available_memory_bytes < MIN_AVAILABLE_MEMORY_BYTES:
+            values = f"{MIN_AVAILABLE_MEMORY_BYTES >> 20} MiB required, {self._available_memory_bytes >> 20} MiB"
+            return Refusal("capacity", f"memory of {self._plan.name}: {values} available")
+        return None
+
+    def _describe_full_rate(self, resource: str, required_mbps: float, limit_mbps: float) -> Refusal:
+        values = f"{required_mbps:.1f} Mbit/s required, {limit_mbps:.1f} Mbit/s available"
+        return Refusal("capacity", f"{resource} of {self._plan.name}: {values}")
+
+    def _describe_full_cpu(self, load: float, capacity: float) -> Refusal:
+        values = f"{math.ceil(load)} viewers of 4 Mbit/s required, {int(capacity)} available"
+        return Refusal("capacity", f"CPU of the viewer workers of {self._plan.name}: time for {values}")
+
+    def _shed_overload(self) -> None:
+        self._update_rates()
+        now_s = time.monotonic()
+        for worker in self._pool.list_workers():
+            if worker.load.take_overload():
+                lag = f"output is {worker.load.lag_s * 1000:.0f} ms late with {worker.load.admitted_count} viewers"
+                refusal = Refusal("capacity", f"CPU of a viewer worker of {self._plan.name}: {lag}")
+                allocations = [each for each in self._allocations if each.worker_load is worker.load]
+                self._end_streams(allocations, len(allocations), refusal, now_s)
+        is_congested = self._pool.congested_share > _OVERLOADED_CONGESTED_SHARE
+        if is_congested and now_s > self._network_overload_time_s + _NETWORK_SHED_INTERVAL_S:
+            # Viewers can cause congestion, so it ends no older stream. One that falls behind ends as a slow viewer.
+            new_allocations = [each for each in self._allocations if each.time_s > now_s - _NEW_STREAM_AGE_S]
+            if new_allocations:
+                rate_mbps = self.admitted_mbps
+                refusal = self._describe_full_rate("congested viewer network", rate_mbps, rate_mbps * (1 - _SHED_SHARE))
+                self._end_streams(new_allocations, len(self._allocations), refusal, now_s)
+                if now_s > self._network_overload_time_s + RECOVERY_BOUND_S:
+                    self._overloaded_mbps = rate_mbps
+                self._relieved_mbps, self._network_overload_time_s = self.admitted_mbps, now_s
+
+    def _end_streams(self, candidates: list[Allocation], stream_count: int, refusal: Refusal, now_s: float) -> None:
+        """End `_SHED_SHARE` of `stream_count` streams."""
+        viewer_counts: Counter[int] = Counter()
+        for allocation in self._allocations:
+            viewer_counts[allocation.channel] += allocation.viewer.viewer_count
+        candidates.reverse()
+        candidates.sort(key=lambda each: (min(now_s - each.time_s, _NEW_STREAM_AGE_S), viewer_counts[each.channel]))
+        for allocation in candidates[: math.ceil(_SHED_SHARE * stream_count)]:
+            allocation.viewer.sink.close(refusal)
+            self.release(allocation)

@@ -1,1 +1,0 @@
-"""Recovery of missing and late frames (sans-I/O)."""

@@ -1,1 +1,0 @@
-"""Backup routes, and the planner's memory of lost and slow resources."""

@@ -1,0 +1,151 @@
+"""Begins planned changes of origin, and tells the successors when their trees are ready.
+
+The epoch of a switchover moves the channel's routes. The former tree keeps its limits as leases, which are not renewed
+until the switchover has ended. See journal/origin-switchover.md.
+"""
+
+import math
+from collections.abc import Mapping, Set
+from itertools import islice
+
+import numpy as np
+from msgspec.structs import replace
+from numpy.typing import NDArray
+
+from relaytree.model.origin_assignment import OriginAssignment, Switchover, create_assignment
+from relaytree.planning.origins.tree_moves import (
+    compute_tree_delay_ms,
+    find_tree_links,
+    find_tree_trunks,
+    is_lossless,
+    try_moves,
+)
+from relaytree.planning.planner import Planner
+from relaytree.planning.tables.network import Network
+
+# For the jitter of the successor's keyframes, and the nodes' scheduling.
+_LEAD_MARGIN_MS = 100.0
+# A longer pause would end the streams.
+_MAX_LEAD_MS = 1000
+# For the epoch that passes the former tree's reservations to the new one, where both do not fit.
+_RELEASE_DURATION_MS = 400
+# Nodes adopt an epoch within this time of each other. A new link then takes five times its delay until it can grant.
+_ADOPTION_SPREAD_MS, _HANDSHAKE_DELAY_FACTOR = 200.0, 5
+# After this long, a switchover no longer waits for its reservations, and is canceled if its probes still fail.
+_READINESS_TIMEOUT_S = 3.0
+
+Assignments = Mapping[int, OriginAssignment]  # By channel.
+
+
+def list_running_switchovers(assignments: Assignments) -> dict[int, Switchover]:
+    return {index: assignment.switchover for index, assignment in assignments.items() if assignment.switchover}
+
+
+def _can_reserve_both(network: Network, former_kbps: NDArray[np.float64]) -> bool:
+    """Return whether every egress and trunk holds the larger of each link's requirement and its `former_kbps`."""
+    links, nodes, hops = network.links[: len(former_kbps)], network.state.nodes, network.state.hops
+    retained_kbps = (former_kbps - links["required_kbps"]).clip(0)
+    return all(
+        (np.bincount(indexes, retained_kbps, len(table)) <= (table[field] - table["used_kbps"]).clip(0)).all()
+        for indexes, table, field in ((links["source"], nodes, "egress_kbps"), (links["hop"], hops, "capacity_kbps"))
+    )
+
+
+def _is_tree_reserved(network: Network, channel: int) -> bool:
+    links = find_tree_links(network, channel)
+    return bool((network.state.ledger["limit_kbps"][links] >= network.links["required_kbps"][links]).all())
+
+
+def _move_beside_former_trees(planner: Planner, successors: Mapping[int, int]) -> set[int]:
+    """Move the channels of `successors` if all of their former trees fit beside the new ones. Return those moved."""
+    former_kbps, is_fitting = planner.network.links["required_kbps"].astype(np.float64), None
+
+    def check_move(channel: int, was_served: NDArray[np.bool_], is_served: NDArray[np.bool_]) -> bool:
+        nonlocal is_fitting
+        if is_fitting is None:
+            is_fitting = _can_reserve_both(planner.network, former_kbps)
+        return is_fitting and is_lossless(channel, was_served, is_served)
+
+    return try_moves(planner, successors, check_move, is_kept=True)
+
+
+class SwitchoverPlanner:
+    def __init__(self) -> None:
+        self.verified_trunks: frozenset[tuple[int, int]] | None = None  # Of `SuccessorStatus`.
+        # By channel with an offered or running switchover: the idle trunks that the successor's routes use.
+        self.idle_trunks: dict[int, set[tuple[int, int]]] = {}
+        self._readiness_deadlines_s: dict[int, float] = {}  # By channel whose running switchover is not ready.
+        self._update_time_s = -math.inf
+
+    def has_unverified_trunks(self, index: int) -> bool:
+        return self.verified_trunks is not None and not self.idle_trunks.get(index, set()) <= self.verified_trunks
+
+    def get_deadline_s(self) -> float | None:
+        return min(
+            (time_s for time_s in self._readiness_deadlines_s.values() if time_s > self._update_time_s), default=None
+        )
+
+    def is_overdue(self, index: int, now_s: float) -> bool:
+        return now_s >= self._readiness_deadlines_s.get(index, math.inf)
+
+    def try_offers(self, planner: Planner, successors: Mapping[int, int]) -> Set[int]:
+        """Record the `idle_trunks` of the channels of `successors`. Return those that would lose a viewer."""
+        network = planner.network
+        used_trunks = {trunk for index in successors for trunk in find_tree_trunks(network, index)}
+        used_trunks |= {(target, source) for source, target in used_trunks}  # A child reports the cut of these.
+
+        def check_move(channel: int, was_served: NDArray[np.bool_], is_served: NDArray[np.bool_]) -> bool:
+            self.idle_trunks[channel] = find_tree_trunks(network, channel) - used_trunks
+            return is_lossless(channel, was_served, is_served)
+
+        return successors.keys() - try_moves(planner, successors, check_move, is_kept=False)
+
+    def begin_switchovers(
+        self, planner: Planner, assignments: Assignments, successors: Mapping[int, int], epoch: int
+    ) -> dict[int, OriginAssignment]:
+        """Move as many channels of `successors` as fit beside their former trees, or all of them if not even one does.
+
+        Return their assignments for `epoch`.
+        """
+        network, count, moved_channels = planner.network, len(successors), set[int]()
+        former_links = {index: find_tree_links(network, index) for index in successors}
+        end_mark_delays_ms = {
+            index: compute_tree_delay_ms(network, index) + network.links["queue_delay_ms"][links].max(initial=0)
+            for index, links in former_links.items()
+        }
+        while count and not moved_channels:
+            moved_channels = _move_beside_former_trees(planner, dict(islice(successors.items(), count)))
+            count //= 2
+        is_release_required = not moved_channels
+        if is_release_required:
+            moved_channels = try_moves(planner, successors, is_lossless, is_kept=True)
+        changes, ledger = {}, network.state.ledger
+        for index in sorted(moved_channels):
+            ledger["lease_kbps"][former_links[index]] = ledger["limit_kbps"][former_links[index]]
+            delay_ms = compute_tree_delay_ms(network, index)
+            lead_ms = end_mark_delays_ms[index] + delay_ms + _LEAD_MARGIN_MS
+            switchover = Switchover(
+                assignments[index].node,
+                assignments[index].epoch,
+                setup_ms=math.ceil(_ADOPTION_SPREAD_MS + _HANDSHAKE_DELAY_FACTOR * delay_ms),
+                lead_ms=math.ceil(min(lead_ms + _RELEASE_DURATION_MS * is_release_required, _MAX_LEAD_MS)),
+                is_ready=is_release_required,
+            )
+            channel = network.topology.channels[index]
+            changes[index] = create_assignment(channel, assignments[index], epoch, successors[index], switchover)
+        return changes
+
+    def update_readiness(self, planner: Planner, assignments: Assignments) -> dict[int, OriginAssignment]:
+        """Return the assignments whose `Switchover.is_ready` differs from the latest limits and probes."""
+        network, now_s, changes, deadlines_s = planner.network, planner.editor.now_s, {}, {}
+        for index, switchover in list_running_switchovers(assignments).items():
+            is_ready, lead_ms = not self.has_unverified_trunks(index), switchover.lead_ms
+            if is_ready and not switchover.is_ready and not _is_tree_reserved(network, index):
+                is_ready, lead_ms = self.is_overdue(index, now_s), min(lead_ms + _RELEASE_DURATION_MS, _MAX_LEAD_MS)
+            if not is_ready:
+                deadlines_s[index] = self._readiness_deadlines_s.get(index, now_s + _READINESS_TIMEOUT_S)
+            if is_ready != switchover.is_ready:
+                new_switchover = replace(switchover, is_ready=is_ready, lead_ms=lead_ms)
+                changes[index] = replace(assignments[index], switchover=new_switchover)
+        self._readiness_deadlines_s, self._update_time_s = deadlines_s, now_s
+        return changes

@@ -1,0 +1,1 @@
+"""The standby plane, and each link's headroom for failures, heals and joins."""

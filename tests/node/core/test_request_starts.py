@@ -1,0 +1,43 @@
+"""Where a request starts at an edge that has not had the channel."""
+
+import pytest
+from msgspec.structs import replace
+
+from relaytree.node.core.streams.viewer import Viewer
+from relaytree.node.timing import ADMISSION_TIMEOUT_S
+from tests.support.forwarding.checks import RecordingSink
+from tests.support.forwarding.overlay import DEFAULT_CHANNEL, Overlay
+
+
+def create_overlay():
+    overlay = Overlay(3, [replace(DEFAULT_CHANNEL, keyframe_interval_s=1000)])
+    overlay.set_plan([{1: (0, 0), 2: (1, 1)}], 20_000)
+    overlay.start_publishers()
+    overlay.network.run_for(4)
+    return overlay
+
+
+@pytest.mark.parametrize(("age_s", "expected_reason"), [(2, None), (5, "no_keyframe")])
+def test_keyframe_that_has_expired_upstream_is_not_requested(age_s, expected_reason):
+    overlay = create_overlay()
+    overlay.send_frame(overlay.get_process(0), 0, is_keyframe=True)
+    overlay.network.run_for(age_s)
+    sink = RecordingSink(overlay.network.get_time_s, overlay.published[0])
+    overlay.get_process(2).get_feed(0).add_viewer(Viewer(sink, 1, None, ADMISSION_TIMEOUT_S))
+    overlay.network.run_for(2)
+    assert (sink.refusal and sink.refusal.reason) == expected_reason
+
+
+@pytest.mark.parametrize("step_s", [0, 2, 5])
+def test_resume_across_a_step_of_the_origin_clock_loses_no_frame(step_s):
+    overlay = create_overlay()
+    origin, sequence = overlay.get_process(0), max(overlay.published[0])
+    overlay.network.run_for(0.5)
+    overlay.add_viewer(2)
+    overlay.network.run_for(0.5)
+    get_wall_time_s = origin.get_wall_time_s
+    origin.get_wall_time_s = lambda: get_wall_time_s() + step_s
+    overlay.network.run_for(0.5)
+    sink = overlay.add_viewer(2, after_sequence=sequence)
+    overlay.network.run_for(2)
+    assert (sink.refusal, sink.gaps) == (None, [])

@@ -1,0 +1,156 @@
+"""An edge refuses the viewers that it cannot serve, and says so."""
+
+import asyncio
+import contextlib
+import time
+
+import aiohttp
+import msgspec
+import pytest
+
+from relaytree.client import RequestError, decode_end
+from relaytree.model.delay_histogram import compute_percentile_ms
+from relaytree.model.records import RecordKind
+from relaytree.node.output import capacity
+from relaytree.node.workers import load
+from relaytree.node.workers.connection import Connection
+from relaytree.node.workers.messages import Report
+from relaytree.runtime import limits
+from tests.support.edges import LiveEdge, read_frames, serve_live_edge
+from tests.support.waiting import wait_until
+
+
+async def assert_edge_is_full(edge: LiveEdge, resource: str) -> None:
+    async with aiohttp.ClientSession(edge.node.url) as session:
+        for target in ("/readyz", "/v1/channels/channel-1/frames?token=view-token"):
+            async with session.get(target) as response:
+                assert (response.status, response.headers["Retry-After"]) == (503, "1")
+                refusal = await response.json()
+                assert refusal["reason"] == "capacity" and resource in refusal["message"]
+
+
+async def wait_for_end(subscription) -> str:
+    return [decode_end(record).reason async for record in subscription if record.kind == RecordKind.END][-1]
+
+
+def slow_down_writes(monkeypatch, duration_s: float) -> None:
+    send_segments = Connection.send_segments
+
+    def send_slowly(connection, segments) -> None:
+        if connection.format is not None and not connection.is_starting:
+            time.sleep(duration_s)
+        send_segments(connection, segments)
+
+    monkeypatch.setattr(Connection, "send_segments", send_slowly)
+
+
+async def test_declared_egress_is_refused_until_a_viewer_leaves() -> None:
+    async with serve_live_edge() as edge:
+        plan = edge.node.data_plane.plan
+        nodes = plan.directory.nodes[0], msgspec.structs.replace(plan.directory.nodes[1], viewer_egress_mbps=10)
+        plan.directory = msgspec.structs.replace(plan.directory, nodes=nodes)
+        admitted = await edge.subscribe(viewer_count=1000)  # It is sent once.
+        async with edge.client.subscribe(edge.node.url, "channel-1"):
+            await assert_edge_is_full(edge, "viewer_egress_mbps of edge-1: 12.0 Mbit/s required, 10.0 Mbit/s available")
+        await read_frames(await edge.subscribe(), 1)
+        await read_frames(admitted, 30)
+
+
+async def test_viewers_are_refused_near_the_memory_limit_of_the_control_group(monkeypatch, tmp_path) -> None:
+    files = {
+        "meminfo": "MemTotal: 9000000 kB\nMemAvailable: 8000000 kB\n",
+        "self/cgroup": "0::/slice/service\n",
+        "slice/service/memory.max": "max\n",
+        "slice/memory.max": str(500 << 20),
+        "slice/memory.current": str(490 << 20),
+        "slice/memory.stat": f"anon 1\ninactive_file {20 << 20}\n",
+        "slice/cpu.max": "50000 100000\n",
+    }
+    for name, text in files.items():
+        (tmp_path / name).parent.mkdir(parents=True, exist_ok=True)
+        (tmp_path / name).write_text(text)
+    monkeypatch.setattr(limits, "_PROC_DIRECTORY", tmp_path)
+    monkeypatch.setattr(limits, "_CGROUP_DIRECTORY", tmp_path)
+    assert limits.count_available_cpus() == 1
+    async with serve_live_edge() as edge:
+        await assert_edge_is_full(edge, "memory of edge-1: 64 MiB required, 30 MiB available")
+
+
+async def test_growing_demand_is_refused_before_the_cpu_makes_viewers_late(monkeypatch) -> None:
+    slow_down_writes(monkeypatch, 0.002)
+    for name in ("MIN_CAPACITY", "_INITIAL_COST_WEIGHT"):  # A write costs 100 times its real cost.
+        monkeypatch.setattr(load, name, getattr(load, name) / 100)
+    async with serve_live_edge() as edge:
+        end_tasks = []
+        with pytest.raises(RequestError, match="503 capacity: CPU of the viewer workers of edge-1"):
+            for _ in range(100):
+                end_tasks.append(asyncio.create_task(wait_for_end(await edge.subscribe())))
+        await asyncio.sleep(1)
+        assert len(end_tasks) >= 8
+        assert compute_percentile_ms(edge.node.api.take_delay_histogram(), 99) < 200
+        edge.node.api.close_streams()
+        assert set(await asyncio.gather(*end_tasks)) == {"shutdown"}
+
+
+async def test_loss_of_cpu_ends_the_newest_viewers_and_shows_in_the_delay_metric(monkeypatch) -> None:
+    async with serve_live_edge() as edge:
+        end_tasks = [asyncio.create_task(wait_for_end(await edge.subscribe())) for _ in range(40)]
+        monkeypatch.setattr(load, "MIN_CAPACITY", 1)
+        slow_down_writes(monkeypatch, 0.005)
+        assert await asyncio.wait_for(end_tasks[-10], 20) == "capacity"
+        assert compute_percentile_ms(edge.node.api.take_delay_histogram(), 99) > 150
+        await asyncio.sleep(2)
+        assert not any(task.done() for task in end_tasks[:8])
+        edge.node.api.close_streams()
+        reasons = await asyncio.gather(*end_tasks)
+        assert reasons == sorted(reasons, reverse=True)
+
+
+def record_reports(worker_load: load.WorkerLoad, busy_share: float, lags_s: list[float]) -> None:
+    for lag_s in lags_s:
+        fields = dict.fromkeys(Report.__struct_fields__, 0) | {"delay_frame_counts": [], "live_share": 1}
+        worker_load.record_report(Report(**fields | {"busy_share": busy_share, "min_lag_s": lag_s}))
+
+
+@pytest.mark.parametrize(
+    ("busy_share", "lags_s", "expected"),
+    [(0.9, [0.3, 0.35, 0.4], True), (0.9, [0.6, 0.5, 0.4, 0.3], False), (0.1, [0.3, 0.35, 0.4], False)],
+    ids=["growing_lag", "one_stall", "idle_worker"],
+)
+def test_only_a_lag_that_the_viewers_cause_ends_streams(busy_share, lags_s, expected) -> None:
+    worker_load = load.WorkerLoad()
+    worker_load.admitted_load = worker_load.streaming_load = 1000
+    record_reports(worker_load, busy_share, lags_s)
+    assert worker_load.take_overload() == expected
+
+
+def test_burst_does_not_saturate_a_worker_whose_viewers_cost_more_than_estimated() -> None:
+    worker_load, cost = load.WorkerLoad(), 1 / 900
+    while not worker_load.is_awaiting_measurement():
+        worker_load.admitted_load += 1
+    assert 0.5 < worker_load.admitted_load * cost < 1 < worker_load.estimate_capacity() * cost
+
+
+async def test_congested_network_ends_only_new_viewers(monkeypatch) -> None:
+    monkeypatch.setattr(capacity, "_NEW_STREAM_AGE_S", 1.5)
+    async with serve_live_edge() as edge:
+        old_viewers = await asyncio.gather(*(edge.subscribe() for _ in range(40)))
+        await asyncio.sleep(1.5)
+        new_viewer = await edge.subscribe()
+        monkeypatch.setattr(Connection, "count_congested_bytes", lambda _connection: 1 << 20)
+        assert await asyncio.wait_for(wait_for_end(new_viewer), 5) == "capacity"
+        await assert_edge_is_full(edge, "congested viewer network")
+        await asyncio.gather(*(read_frames(each, 150) for each in old_viewers))
+
+
+async def test_viewers_that_do_not_read_are_no_congestion() -> None:
+    async with serve_live_edge(frame_sizes_bytes=(30_000,)) as edge, contextlib.AsyncExitStack() as stack:
+        for _ in range(40):
+            _, writer = await asyncio.open_connection("127.0.0.1", edge.node.port)
+            writer.transport.pause_reading()
+            writer.write(b"GET /v1/channels/channel-1/frames?token=view-token HTTP/1.0\r\n\r\n")
+            stack.callback(writer.close)
+        await wait_until(lambda: edge.node.data_plane.viewer_count == 40)
+        await asyncio.sleep(1.5)
+        assert edge.node.pool.congested_share < 0.1
+        await read_frames(await edge.subscribe(), 10)

@@ -1,0 +1,33 @@
+"""The cost of changes to a large group of streams, which the relay process makes between two frames."""
+
+import time
+from types import SimpleNamespace
+from unittest.mock import Mock
+
+from relaytree.node.output.responses import RecordResponse, ResponseGroup, StreamCounters
+from relaytree.node.workers.messages import StreamFormat
+from tests.support.fake_data_plane import create_frame
+
+
+def measure_cpu_time_per_stream_s(stream_count: int) -> float:
+    """Add `stream_count` streams, and remove all but the first, as after the death of their worker."""
+    queue, group, frame = Mock(store=None, add_command=lambda _command: None), ResponseGroup(), create_frame(1, 0)
+    worker, counters = SimpleNamespace(queue=queue), StreamCounters()
+    transports = [SimpleNamespace(connection_id=index, worker=worker) for index in range(stream_count)]
+    sinks = [RecordResponse(transport, counters) for transport in transports]
+    for sink in sinks:
+        sink.start_body(StreamFormat(True, 0, 0.4, 0.2, 32), lambda: None)
+        group.add_sink(sink)
+    start_time_s = time.thread_time()
+    group.write_frame(frame)
+    for sink in sinks[:0:-1]:
+        group.remove_sink(sink)
+    group.write_frame(frame)
+    duration_s = time.thread_time() - start_time_s
+    assert [call.args[0] for call in queue.write_frame.call_args_list] == [list(range(stream_count)), [0]]
+    return duration_s / stream_count
+
+
+async def test_cost_of_adding_and_removing_a_stream_does_not_grow_with_the_group() -> None:
+    small_s, large_s = (min(measure_cpu_time_per_stream_s(count) for _ in range(3)) for count in (250, 16_000))
+    assert large_s < 10 * small_s
