@@ -131,8 +131,9 @@ class Transport:
         return next(route for route in self._routes[peer] if route[0].keepalive_time_s >= earliest_time_s)
 
     async def _maintain_connection(self, peer: int, sender: _Sender) -> None:
-        replica = self._replicas[peer]
-        while True:
+        replica, task = self._replicas[peer], asyncio.current_task()
+        assert task is not None
+        while not task.cancelling():  # A `TaskGroup` that raises a connection's error drops a concurrent cancellation.
             endpoints = self._load_route_endpoints(peer, sender)
             try:
                 async with asyncio.timeout(None if sender.frontend is None else CONNECT_TIMEOUT_S):
