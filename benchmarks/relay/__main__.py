@@ -1,10 +1,10 @@
-"""One relay on one CPU: the node beside nats-server, nginx with its RTMP module, and a roofline relay in C.
+"""One relay: the node beside nats-server, nginx with its RTMP module, and a roofline relay in C.
 
-    python benchmarks/relay [--profiles edge fan-out small] [--relays node nats nginx roofline] [--cpus 0 1 2 3]
+    python benchmarks/relay [--profiles edge gateway fan-out] [--relays node node-tls nats nats-tls nginx roofline]
 
-The relays run alternately, and every subscriber verifies every frame. `node=DIRECTORY` measures another source tree,
-and `nats=FILE` another executable. `node-tls` enables data_tls and http_tls, and requires more than four CPUs.
-Requires a C compiler and, for the peers, the Debian packages nats-server and libnginx-mod-rtmp.
+The relays run alternately, and every subscriber verifies every frame. `node=DIRECTORY` measures another source tree
+with the same link protocol, and `nats=FILE` another executable. CPU time includes all threads and child processes.
+Requires a C compiler, libssl-dev and, for the peers, the Debian packages nats-server and libnginx-mod-rtmp.
 """
 
 import argparse
@@ -19,7 +19,6 @@ import tempfile
 from collections import defaultdict
 from collections.abc import Callable
 from contextlib import AsyncExitStack
-from functools import partial
 from pathlib import Path
 
 import structlog
@@ -31,8 +30,9 @@ from profiles import PROFILES, parse_profile
 PREFAULTED_SIZE = 3 << 30
 RELAYS = {
     "node": prepare_node,
-    "node-tls": partial(prepare_node, uses_tls=True),
+    "node-tls": prepare_node,
     "nats": prepare_nats,
+    "nats-tls": prepare_nats,
     "nginx": prepare_nginx,
     "roofline": prepare_roofline,
 }
@@ -40,22 +40,25 @@ RELAYS = {
 COLUMNS: list[tuple[str, Callable[[Result], float], Callable[[list[float]], float]]] = [
     ("Gbit/s per core", lambda result: result.output_bytes * 8e-9 / result.cpu_s, min),
     ("CPU %", lambda result: 100 * result.cpu_s / result.duration_s, max),
+    ("busiest thread %", lambda result: 100 * result.max_thread_cpu_s / result.duration_s, max),
     ("us per input frame", lambda result: 1e6 * result.cpu_s / result.input_frame_count, max),
     ("p99 ms", lambda result: result.p99_ms, max),
     ("cold p99 ms", lambda result: result.cold_p99_ms, max),
+    ("probe ms", lambda result: result.max_probe_ms, max),
     ("RSS MiB", lambda result: result.rss_mib, max),
     ("idle RSS MiB", lambda result: result.idle_rss_mib, max),
 ]
 
 
-async def measure_relay(profile: str, relay: str, build_directory: Path, cpus: list[int], duration_s: int) -> Result:
+async def measure_relay(profile: str, relay: str, build_directory: Path, options: argparse.Namespace) -> Result:
     name, *paths = relay.split("=", 1)
     async with AsyncExitStack() as resources:
         directory = Path(resources.enter_context(tempfile.TemporaryDirectory()))
-        run = Run(parse_profile(profile), directory, build_directory, cpus, resources)
+        cpus = options.relay_cpus, options.load_cpus
+        run = Run(parse_profile(profile), directory, build_directory, *cpus, name.endswith("-tls"), resources)
         async with asyncio.timeout(START_TIMEOUT_S):
             await RELAYS[name](run, *paths)
-        return await generate_load(run, duration_s)
+        return await generate_load(run, options.duration, options.probe)
 
 
 def format_row(profile: str, relay: str, results: list[Result]) -> str:
@@ -69,15 +72,18 @@ def format_row(profile: str, relay: str, results: list[Result]) -> str:
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter)
     profile_help = f"{', '.join(PROFILES)}, or CHANNELSxCHILDREN"
-    parser.add_argument("--profiles", nargs="+", default=["edge", "fan-out", "small"], help=profile_help)
+    parser.add_argument("--profiles", nargs="+", default=["edge", "gateway", "fan-out"], help=profile_help)
     parser.add_argument("--relays", nargs="+", default=["node", "nats", "nginx", "roofline"])
-    parser.add_argument("--cpus", nargs="+", type=int, default=sorted(os.sched_getaffinity(0))[-8:])
+    cpus = sorted(os.sched_getaffinity(0))
+    parser.add_argument("--relay-cpus", nargs="+", type=int, default=cpus[:1])
+    parser.add_argument("--load-cpus", nargs="+", type=int, default=cpus[-3:], help="the publisher's, then the sinks'")
+    parser.add_argument("--probe", action="store_true", help="also time the node's answers to a peer's probes")
     parser.add_argument("--repeats", type=int, default=3)
     parser.add_argument("--duration", type=int, default=4, help="measured seconds of each run")
     options = parser.parse_args()
     structlog.configure(wrapper_class=structlog.make_filtering_bound_logger(logging.WARNING))
     resource.setrlimit(resource.RLIMIT_NOFILE, [resource.getrlimit(resource.RLIMIT_NOFILE)[1]] * 2)
-    os.sched_setaffinity(0, options.cpus[1:])
+    os.sched_setaffinity(0, set(cpus) - {*options.relay_cpus, *options.load_cpus} or options.load_cpus)
     results: dict[tuple[str, str], list[Result]] = defaultdict(list)
     failure_count = 0
     print(" | ".join(["profile", "relay", *(title for title, _, _ in COLUMNS)]))
@@ -86,7 +92,7 @@ def main() -> None:
         for profile in options.profiles:
             for relay in options.relays * options.repeats:
                 try:
-                    result = asyncio.run(measure_relay(profile, relay, Path(directory), options.cpus, options.duration))
+                    result = asyncio.run(measure_relay(profile, relay, Path(directory), options))
                 except subprocess.CalledProcessError:  # The load generator has printed the reason.
                     failure_count += 1
                     print(f"{profile} | {relay} | failed", flush=True)

@@ -3,8 +3,10 @@
 import asyncio
 import mmap
 import socket
+import ssl
 import subprocess
-from collections.abc import Iterable, Sequence
+import time
+from collections.abc import Awaitable, Callable, Iterable, Sequence
 from contextlib import AsyncExitStack
 from dataclasses import dataclass, field
 from enum import IntEnum
@@ -13,12 +15,13 @@ from typing import Any, NamedTuple
 
 import msgspec
 import psutil
+from connection import Connection
 from profiles import Profile
 
 HOST = "127.0.0.1"
 WARM_UP_S = 5  # Longer than the replay duration, so that the measurement includes eviction.
-SINK_COUNT = 2
 START_TIMEOUT_S = 30
+PROBE_INTERVAL_S = 0.02
 PREFAULT_STRIDE = 256 << 10
 
 
@@ -30,19 +33,21 @@ class Protocol(IntEnum):
 
 
 class Subscriber(NamedTuple):
-    connection: socket.socket
+    connection: Connection
     protocol: Protocol
     channels: Sequence[int]
 
 
 class Result(msgspec.Struct):
     duration_s: float
-    cpu_s: float
     input_frame_count: int
     output_bytes: int
     p50_ms: float
     p99_ms: float
     cold_p99_ms: float  # During the warm-up, from the first frame on.
+    cpu_s: float = 0.0  # Of all threads of the relay and of its child processes.
+    max_thread_cpu_s: float = 0.0
+    max_probe_ms: float = 0.0
     idle_rss_mib: float = 0.0
     rss_mib: float = 0.0
 
@@ -54,16 +59,20 @@ class Run:
     profile: Profile
     directory: Path
     build_directory: Path
-    cpus: Sequence[int]  # The relay's, the publisher's, and one for each sink.
+    relay_cpus: Sequence[int]
+    load_cpus: Sequence[int]  # The publisher's, and one for each sink.
+    uses_tls: bool
     resources: AsyncExitStack
     relay: psutil.Process = field(init=False)
     idle_rss_mib: float = 0.0
     publisher_protocol: Protocol = Protocol.LINK
-    publishers: list[socket.socket] = field(default_factory=list)  # By channel.
+    publishers: list[Connection] = field(default_factory=list)  # By channel.
     subscribers: list[Subscriber] = field(default_factory=list)
+    send_probe: Callable[[], Awaitable[None]] | None = None
 
     def start_relay(self, command: Sequence[object], **options: Any) -> subprocess.Popen[bytes]:
-        process = subprocess.Popen(["taskset", "--cpu-list", str(self.cpus[0]), *map(str, command)], **options)
+        cpu_list = ",".join(map(str, self.relay_cpus))
+        process = subprocess.Popen(["taskset", "--cpu-list", cpu_list, *map(str, command)], **options)
         self.resources.enter_context(process)
         self.resources.callback(process.kill)
         self.relay = psutil.Process(process.pid)
@@ -79,12 +88,21 @@ class Run:
     def get_rss_mib(self) -> float:
         return self.relay.memory_info().rss / 2**20
 
-    def adopt_connection(self, connection: socket.socket) -> socket.socket:
+    def read_thread_times_s(self) -> dict[str, float]:
+        processes = self.relay, *self.relay.children(recursive=True)
+        paths = [path for process in processes for path in Path(f"/proc/{process.pid}/task").glob("*/schedstat")]
+        return {path.parent.name: int(path.read_text().split()[0]) / 1e9 for path in paths}
+
+    async def start_tls(self, connection: Connection, context: ssl.SSLContext) -> None:
+        if self.uses_tls:
+            await connection.start_tls(context, self.directory / "keys.log")
+
+    def adopt_connection(self, connection: socket.socket) -> Connection:
         connection.setblocking(False)
         connection.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
-        return self.resources.enter_context(connection)
+        return Connection(self.resources.enter_context(connection))
 
-    async def connect(self, port: int) -> socket.socket:
+    async def connect(self, port: int) -> Connection:
         async with asyncio.timeout(START_TIMEOUT_S):
             while True:
                 try:
@@ -95,7 +113,8 @@ class Run:
 
 def build_programs(build_directory: Path) -> None:
     for source in Path(__file__).parent.glob("*.c"):
-        subprocess.run(["cc", "-O2", "-Wall", "-pthread", "-o", build_directory / source.stem, source], check=True)
+        command = ["cc", "-O2", "-Wall", "-pthread", "-o", build_directory / source.stem, source, "-lcrypto"]
+        subprocess.run(command, check=True)
 
 
 def prefault_memory(size: int) -> mmap.mmap:
@@ -110,52 +129,59 @@ def prefault_memory(size: int) -> mmap.mmap:
     return memory
 
 
-async def read_exactly(connection: socket.socket, size: int) -> bytes:
-    data = b""
-    while len(data) < size:
-        chunk = await asyncio.get_running_loop().sock_recv(connection, size - len(data))
-        if not chunk:
-            raise ConnectionResetError(f"the relay closed a connection after {len(data)} of {size} bytes")
-        data += chunk
-    return data
-
-
-async def read_until(connection: socket.socket, terminator: bytes) -> bytes:
-    """Consume nothing after `terminator`, because the load generator continues to read."""
-    data = await read_exactly(connection, len(terminator))
-    while not data.endswith(terminator):
-        data += await read_exactly(connection, 1)
-    return data
-
-
-async def write_all(connection: socket.socket, data: bytes) -> None:
-    await asyncio.get_running_loop().sock_sendall(connection, data)
-
-
 def encode_parameters(values: Iterable[float]) -> bytes:
     return "".join(f"{int(value)}\n" for value in values).encode()
 
 
-async def generate_load(run: Run, duration_s: int) -> Result:
-    channel = run.profile.create_channel(0)
-    parameters = [run.relay.pid, *run.cpus[1 : 2 + SINK_COUNT], WARM_UP_S, duration_s, run.publisher_protocol]
-    parameters += [int(channel.frame_size_bytes), int(channel.keyframe_size_bytes), len(run.publishers)]
-    parameters += [*(publisher.fileno() for publisher in run.publishers), len(run.subscribers)]
-    sink_loads = [0] * SINK_COUNT
+def _list_parameters(run: Run, duration_s: int) -> list[float]:
+    channel, publishers = run.profile.create_channel(0), list(dict.fromkeys(run.publishers))
+    publisher_cpu, *sink_cpus = run.load_cpus
+    parameters = [publisher_cpu, len(sink_cpus), *sink_cpus, WARM_UP_S, duration_s, run.publisher_protocol]
+    parameters += [channel.frame_size_bytes, channel.keyframe_size_bytes, len(publishers)]
+    for publisher in publishers:
+        parameters += publisher.list_parameters(publisher.sending_key)
+    parameters += [len(run.publishers), *map(publishers.index, run.publishers), len(run.subscribers)]
+    sink_loads = [0] * len(sink_cpus)
     for connection, protocol, channels in run.subscribers:
         sink = sink_loads.index(min(sink_loads))
         sink_loads[sink] += len(channels)
-        parameters += [sink, connection.fileno(), protocol, len(channels), *channels]
+        parameters += [sink, *connection.list_parameters(connection.receiving_key), protocol, len(channels), *channels]
+    return parameters
+
+
+async def _measure_probes(send_probe: Callable[[], Awaitable[None]], duration_s: int) -> float:
+    """Return the slowest answer in ms."""
+    max_duration_s, end_time_s = 0.0, time.monotonic() + duration_s
+    while (start_time_s := time.monotonic()) < end_time_s:
+        await send_probe()
+        max_duration_s = max(max_duration_s, time.monotonic() - start_time_s)
+        await asyncio.sleep(PROBE_INTERVAL_S)
+    return 1000 * max_duration_s
+
+
+async def generate_load(run: Run, duration_s: int, is_probed: bool) -> Result:
     connections = [*run.publishers, *(subscriber.connection for subscriber in run.subscribers)]
-    process = await asyncio.to_thread(
-        subprocess.run,
-        [run.build_directory / "load_generator"],
-        input=encode_parameters(parameters),
+    process = await asyncio.create_subprocess_exec(
+        run.build_directory / "load_generator",
+        stdin=subprocess.PIPE,
         stdout=subprocess.PIPE,
-        pass_fds={connection.fileno() for connection in connections},
-        timeout=WARM_UP_S + duration_s + START_TIMEOUT_S,
-        check=True,
+        pass_fds={connection.socket.fileno() for connection in connections},
     )
-    result = msgspec.json.decode(process.stdout, type=Result)
+    try:
+        async with asyncio.timeout(WARM_UP_S + duration_s + START_TIMEOUT_S):
+            process.stdin.write(encode_parameters(_list_parameters(run, duration_s)))
+            await process.stdout.readline()
+            start_times_s = run.read_thread_times_s()
+            max_probe_ms = await _measure_probes(run.send_probe, duration_s) if is_probed and run.send_probe else 0.0
+            await process.stdout.readline()
+            times_s = [time_s - start_times_s.get(thread, 0) for thread, time_s in run.read_thread_times_s().items()]
+            output, _ = await process.communicate()
+    finally:
+        if process.returncode is None:
+            process.kill()
+    if process.returncode:
+        raise subprocess.CalledProcessError(process.returncode, "load_generator")
+    result = msgspec.json.decode(output, type=Result)
+    result.cpu_s, result.max_thread_cpu_s, result.max_probe_ms = sum(times_s), max(times_s), max_probe_ms
     result.idle_rss_mib, result.rss_mib = run.idle_rss_mib, run.get_rss_mib()
     return result

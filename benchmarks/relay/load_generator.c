@@ -1,12 +1,14 @@
 /* Publishes periodic frames into a relay and verifies every frame that its subscribers receive.
  *
  * The connections are inherited descriptors whose handshakes are complete. `load.py` writes the parameters to standard
- * input, and reads one JSON object from standard output. Delay counts from a frame's scheduled time, so backpressure
- * is included. The subscribers poll without sleeping, so the relay pays for no wake-up that a remote peer would hide. */
+ * input. Standard output has an empty line at each end of the measurement, and then one JSON object. Delay counts from a
+ * frame's scheduled time, so backpressure is included. The subscribers poll without sleeping, so the relay pays for no
+ * wake-up that a remote peer would hide. */
 #define _GNU_SOURCE
 #include <endian.h>
 #include <err.h>
 #include <errno.h>
+#include <openssl/evp.h>
 #include <pthread.h>
 #include <stdatomic.h>
 #include <stdint.h>
@@ -20,10 +22,12 @@
 
 enum Protocol { LINK, NATS, RTMP, HTTP };
 enum Phase { WARM_UP, MEASUREMENT, PHASE_COUNT };
-enum { SINK_COUNT = 2, BUFFER_SIZE = 1 << 19, BIN_COUNT = 200000, BIN_NS = 10000 };
+enum { MAX_SINK_COUNT = 8, BUFFER_SIZE = 1 << 19, BIN_COUNT = 200000, BIN_NS = 10000 };
 enum { FRAMES_PER_S = 30, FRAMES_PER_KEYFRAME = 60, DRAIN_TIMEOUT_S = 3 };
 enum { LINK_FRAME = 0, LINK_FRAGMENT = 1, LINK_LIVE_FRAGMENT = 3 };
 enum { RECORD_FRAME = 0, RECORD_KEEPALIVE = 3, RECORD_LATE = 5, RTMP_VIDEO = 9 };
+enum { TLS_HEADER_SIZE = 5, TLS_TAG_SIZE = 16, TLS_PLAINTEXT_SIZE = 1 << 14, TLS_APPLICATION_DATA = 23 };
+enum { TLS_RECORD_SIZE = TLS_HEADER_SIZE + TLS_PLAINTEXT_SIZE + 1 + TLS_TAG_SIZE, TLS_READ_SIZE = 1 << 18 };
 #define NS_PER_S 1000000000ull
 #define FIRST_SEQUENCE (1ull << 26)
 #define FIRST_WATERMARK (2ull << 26)
@@ -35,8 +39,18 @@ typedef struct PACKED { LinkHeader frame; uint32_t offset, size; } FragmentHeade
 /* A payload begins and ends with the same stamp. */
 typedef struct PACKED { uint32_t channel, size; uint64_t number, scheduled_ns; } Stamp;
 
+/* One direction of a connection. `cipher` is NULL without TLS. */
 typedef struct {
-    int descriptor, protocol;
+    int descriptor;
+    EVP_CIPHER_CTX *cipher;
+    uint8_t vector[12], incomplete_record[TLS_RECORD_SIZE];
+    uint64_t sequence;
+    size_t incomplete_size;
+} Connection;
+
+typedef struct {
+    Connection connection;
+    int protocol;
     char *buffer;
     size_t size;
     uint64_t *next_numbers; /* By channel; 0 if the channel is not subscribed. */
@@ -51,12 +65,12 @@ typedef struct {
     uint32_t delay_counts[PHASE_COUNT][BIN_COUNT];
 } Sink;
 
-typedef struct { int descriptor, subscriber_count; } Channel;
-typedef struct { uint64_t time_ns, cpu_ns, input_count, output_count, output_bytes; } Sample;
+typedef struct { Connection *publisher; int subscriber_count; } Channel;
+typedef struct { uint64_t time_ns, input_count, output_count, output_bytes; } Sample;
 
-static Sink sinks[SINK_COUNT];
+static Sink sinks[MAX_SINK_COUNT];
 static Channel *channels;
-static int channel_count, publisher_protocol, frame_size, keyframe_size;
+static int sink_count, channel_count, publisher_protocol, frame_size, keyframe_size;
 static _Atomic int phase;
 
 static uint64_t read_clock_ns(clockid_t clock) {
@@ -76,6 +90,69 @@ static void pin_thread(int cpu) {
     CPU_ZERO(&set);
     CPU_SET(cpu, &set);
     if (sched_setaffinity(0, sizeof set, &set)) err(1, "cannot use CPU %d", cpu);
+}
+
+static void read_connection(Connection *connection, int is_sending) {
+    connection->descriptor = read_parameter();
+    if (!read_parameter()) return;
+    uint8_t key[16];
+    for (size_t index = 0; index < sizeof key; index++) key[index] = read_parameter();
+    for (size_t index = 0; index < sizeof connection->vector; index++) connection->vector[index] = read_parameter();
+    connection->sequence = read_parameter();
+    connection->cipher = EVP_CIPHER_CTX_new();
+    EVP_CipherInit_ex(connection->cipher, EVP_aes_128_gcm(), NULL, key, NULL, is_sending);
+}
+
+static void start_record(Connection *connection, const uint8_t *header) {
+    uint8_t nonce[12];
+    for (int index = 0; index < 12; index++)
+        nonce[index] = connection->vector[index] ^ (index < 4 ? 0 : connection->sequence >> 8 * (11 - index));
+    connection->sequence++;
+    EVP_CipherInit_ex(connection->cipher, NULL, NULL, NULL, nonce, -1);
+    EVP_CipherUpdate(connection->cipher, NULL, &(int){0}, header, TLS_HEADER_SIZE);
+}
+
+/* Returns the size of the records in `output`. */
+static size_t seal_records(Connection *connection, const uint8_t *data, size_t size, uint8_t *output) {
+    uint8_t *end = output;
+    for (size_t offset = 0; offset < size; offset += TLS_PLAINTEXT_SIZE) {
+        int length = size - offset < TLS_PLAINTEXT_SIZE ? size - offset : TLS_PLAINTEXT_SIZE;
+        int record_length = length + 1 + TLS_TAG_SIZE;
+        memcpy(end, (uint8_t[]){TLS_APPLICATION_DATA, 3, 3, record_length >> 8, record_length}, TLS_HEADER_SIZE);
+        start_record(connection, end);
+        end += TLS_HEADER_SIZE;
+        EVP_CipherUpdate(connection->cipher, end, &(int){0}, data + offset, length);
+        EVP_CipherUpdate(connection->cipher, end + length, &(int){0}, (uint8_t[]){TLS_APPLICATION_DATA}, 1);
+        EVP_CipherFinal_ex(connection->cipher, end, &(int){0});
+        EVP_CIPHER_CTX_ctrl(connection->cipher, EVP_CTRL_AEAD_GET_TAG, TLS_TAG_SIZE, end + length + 1);
+        end += record_length;
+    }
+    return end - output;
+}
+
+/* Like `read`. */
+static ssize_t read_plaintext(Connection *connection, char *output, size_t max_size) {
+    if (!connection->cipher) return read(connection->descriptor, output, max_size);
+    static __thread uint8_t input[TLS_READ_SIZE];
+    size_t size = connection->incomplete_size, output_size = 0;
+    ssize_t count = read(connection->descriptor, input + size, (max_size < sizeof input ? max_size : sizeof input) - size);
+    if (count <= 0) return count;
+    uint8_t *record = memcpy(input, connection->incomplete_record, size), *end = input + size + count;
+    while (end - record >= TLS_HEADER_SIZE) {
+        int length = (record[3] << 8 | record[4]) - TLS_TAG_SIZE;
+        if (length < 1 || length > TLS_PLAINTEXT_SIZE + 1) errx(1, "a TLS record has %d bytes of plaintext", length);
+        uint8_t *tag = record + TLS_HEADER_SIZE + length, *plaintext = (uint8_t *)output + output_size;
+        if (tag + TLS_TAG_SIZE > end) break;
+        start_record(connection, record);
+        EVP_CipherUpdate(connection->cipher, plaintext, &(int){0}, record + TLS_HEADER_SIZE, length);
+        EVP_CIPHER_CTX_ctrl(connection->cipher, EVP_CTRL_AEAD_SET_TAG, TLS_TAG_SIZE, tag);
+        if (!EVP_CipherFinal_ex(connection->cipher, plaintext, &(int){0})) errx(1, "a TLS record is not authentic");
+        if (plaintext[length - 1] == TLS_APPLICATION_DATA) output_size += length - 1;
+        record = tag + TLS_TAG_SIZE;
+    }
+    memcpy(connection->incomplete_record, record, connection->incomplete_size = end - record);
+    errno = EAGAIN;
+    return output_size ? (ssize_t)output_size : -1;
 }
 
 static void verify_payload(Sink *sink, Subscriber *subscriber, const char *payload, size_t size, uint64_t now_ns) {
@@ -158,7 +235,8 @@ static void add_fragment(Sink *sink, Subscriber *subscriber, const FragmentHeade
 }
 
 static void read_subscriber(Sink *sink, Subscriber *subscriber) {
-    ssize_t count = read(subscriber->descriptor, subscriber->buffer + subscriber->size, BUFFER_SIZE - subscriber->size);
+    ssize_t count =
+        read_plaintext(&subscriber->connection, subscriber->buffer + subscriber->size, BUFFER_SIZE - subscriber->size);
     if (count < 0 && errno == EAGAIN) return;
     if (count <= 0) errx(1, "the relay closed a subscriber's connection");
     uint64_t now_ns = read_clock_ns(CLOCK_MONOTONIC);
@@ -209,23 +287,25 @@ static size_t encode_header(char *output, const Stamp *stamp, int is_keyframe) {
 }
 
 static void publish_frame(int channel, uint64_t number, uint64_t scheduled_ns) {
-    static char message[BUFFER_SIZE];
+    static char message[BUFFER_SIZE], records[BUFFER_SIZE];
     int is_keyframe = (number + (channel * 2654435761u >> 8)) % FRAMES_PER_KEYFRAME == 0;
     Stamp stamp = {channel, is_keyframe ? keyframe_size : frame_size, number, scheduled_ns};
     char *payload = message + encode_header(message, &stamp, is_keyframe), *end = payload + stamp.size;
     memcpy(payload, &stamp, sizeof stamp);
     memcpy(end - sizeof stamp, &stamp, sizeof stamp);
     if (publisher_protocol == NATS) end = mempcpy(end, "\r\n", 2);
-    for (char *data = message; data < end;) {
-        ssize_t count = write(channels[channel].descriptor, data, end - data);
+    Connection *publisher = channels[channel].publisher;
+    if (publisher->cipher) end = records + seal_records(publisher, (uint8_t *)message, end - message, (uint8_t *)records);
+    for (char *data = publisher->cipher ? records : message; data < end;) {
+        ssize_t count = write(publisher->descriptor, data, end - data);
         if (count < 0 && errno != EAGAIN) err(1, "cannot publish channel %d", channel);
         if (count > 0) data += count;
     }
 }
 
-static Sample take_sample(clockid_t relay_clock, uint64_t input_count) {
-    Sample sample = {read_clock_ns(CLOCK_MONOTONIC), read_clock_ns(relay_clock), input_count, 0, 0};
-    for (Sink *sink = sinks; sink < sinks + SINK_COUNT; sink++) {
+static Sample take_sample(uint64_t input_count) {
+    Sample sample = {read_clock_ns(CLOCK_MONOTONIC), input_count, 0, 0};
+    for (Sink *sink = sinks; sink < sinks + sink_count; sink++) {
         sample.output_count += sink->frame_count;
         sample.output_bytes += sink->payload_bytes;
     }
@@ -235,16 +315,16 @@ static Sample take_sample(clockid_t relay_clock, uint64_t input_count) {
 static double compute_percentile_ms(enum Phase measured_phase, double fraction) {
     uint64_t total_count = 0, count = 0;
     for (int bin = 0; bin < BIN_COUNT; bin++)
-        for (int sink = 0; sink < SINK_COUNT; sink++) total_count += sinks[sink].delay_counts[measured_phase][bin];
+        for (int sink = 0; sink < sink_count; sink++) total_count += sinks[sink].delay_counts[measured_phase][bin];
     int bin = 0;
     for (; count < total_count * fraction; bin++)
-        for (int sink = 0; sink < SINK_COUNT; sink++) count += sinks[sink].delay_counts[measured_phase][bin];
+        for (int sink = 0; sink < sink_count; sink++) count += sinks[sink].delay_counts[measured_phase][bin];
     return bin * (BIN_NS / 1e6);
 }
 
 static void read_subscriber_parameters(Subscriber *subscriber) {
     Sink *sink = &sinks[read_parameter()];
-    subscriber->descriptor = read_parameter();
+    read_connection(&subscriber->connection, 0);
     subscriber->protocol = read_parameter();
     subscriber->buffer = malloc(BUFFER_SIZE);
     subscriber->next_numbers = calloc(channel_count, sizeof(uint64_t));
@@ -254,7 +334,7 @@ static void read_subscriber_parameters(Subscriber *subscriber) {
         channels[channel].subscriber_count++;
     }
     struct epoll_event event = {EPOLLIN, {.ptr = subscriber}};
-    if (epoll_ctl(sink->epoll_descriptor, EPOLL_CTL_ADD, subscriber->descriptor, &event)) err(1, "epoll_ctl");
+    if (epoll_ctl(sink->epoll_descriptor, EPOLL_CTL_ADD, subscriber->connection.descriptor, &event)) err(1, "epoll_ctl");
 }
 
 static int *create_permutation(int count) {
@@ -267,11 +347,16 @@ static int *create_permutation(int count) {
     return values;
 }
 
+static void report_progress(void) {
+    putchar('\n');
+    fflush(stdout);
+}
+
 int main(void) {
-    clockid_t relay_clock;
-    if (clock_getcpuclockid(read_parameter(), &relay_clock)) errx(1, "the relay is not running");
     pin_thread(read_parameter());
-    for (Sink *sink = sinks; sink < sinks + SINK_COUNT; sink++) {
+    sink_count = read_parameter();
+    if (sink_count > MAX_SINK_COUNT) errx(1, "sink_count=%d; expected at most %d", sink_count, MAX_SINK_COUNT);
+    for (Sink *sink = sinks; sink < sinks + sink_count; sink++) {
         sink->cpu = read_parameter();
         sink->epoll_descriptor = epoll_create1(0);
     }
@@ -279,11 +364,14 @@ int main(void) {
     publisher_protocol = read_parameter();
     frame_size = read_parameter();
     keyframe_size = read_parameter();
+    int publisher_count = read_parameter();
+    Connection *publishers = calloc(publisher_count, sizeof *publishers);
+    for (int index = 0; index < publisher_count; index++) read_connection(&publishers[index], 1);
     channel_count = read_parameter();
     channels = calloc(channel_count, sizeof *channels);
-    for (int channel = 0; channel < channel_count; channel++) channels[channel].descriptor = read_parameter();
+    for (int channel = 0; channel < channel_count; channel++) channels[channel].publisher = &publishers[read_parameter()];
     for (int count = read_parameter(); count; count--) read_subscriber_parameters(calloc(1, sizeof(Subscriber)));
-    for (Sink *sink = sinks; sink < sinks + SINK_COUNT; sink++) pthread_create(&(pthread_t){0}, NULL, run_sink, sink);
+    for (Sink *sink = sinks; sink < sinks + sink_count; sink++) pthread_create(&(pthread_t){0}, NULL, run_sink, sink);
 
     int *channel_order = create_permutation(channel_count);
     uint64_t start_ns = read_clock_ns(CLOCK_MONOTONIC) + NS_PER_S / 100, input_count = 0, expected_count = 0;
@@ -293,20 +381,22 @@ int main(void) {
         while (read_clock_ns(CLOCK_MONOTONIC) < start_ns + offset_ns) continue;
         if (offset_ns >= warm_up_ns + duration_ns) break;
         if (phase == WARM_UP && offset_ns >= warm_up_ns) {
-            first = take_sample(relay_clock, input_count);
+            first = take_sample(input_count);
             phase = MEASUREMENT;
+            report_progress();
         }
         int channel = channel_order[input_count % channel_count];
         publish_frame(channel, input_count / channel_count + 1, start_ns + offset_ns);
         expected_count += channels[channel].subscriber_count;
     }
-    Sample last = take_sample(relay_clock, input_count), sample = last;
-    for (; sample.output_count != expected_count; sample = take_sample(relay_clock, input_count))
+    Sample last = take_sample(input_count), sample = last;
+    report_progress();
+    for (; sample.output_count != expected_count; sample = take_sample(input_count))
         if (sample.time_ns > last.time_ns + DRAIN_TIMEOUT_S * NS_PER_S)
             errx(1, "%lu frames were delivered; expected %lu", sample.output_count, expected_count);
-    printf("{\"duration_s\": %f, \"cpu_s\": %f, \"input_frame_count\": %lu, \"output_bytes\": %lu, "
+    printf("{\"duration_s\": %f, \"input_frame_count\": %lu, \"output_bytes\": %lu, "
            "\"p50_ms\": %.2f, \"p99_ms\": %.2f, \"cold_p99_ms\": %.2f}\n",
-           (last.time_ns - first.time_ns) / 1e9, (last.cpu_ns - first.cpu_ns) / 1e9, last.input_count - first.input_count,
+           (last.time_ns - first.time_ns) / 1e9, last.input_count - first.input_count,
            last.output_bytes - first.output_bytes, compute_percentile_ms(MEASUREMENT, 0.5),
            compute_percentile_ms(MEASUREMENT, 0.99), compute_percentile_ms(WARM_UP, 0.99));
     return 0;

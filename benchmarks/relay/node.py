@@ -14,11 +14,12 @@ import sys
 import termios
 import time
 from array import array
-from collections.abc import Coroutine
+from collections import Counter
+from collections.abc import Coroutine, Sequence
 from typing import Any
 
-import tls_proxy
-from load import HOST, Protocol, Run, Subscriber, read_exactly, read_until, write_all
+from connection import Connection
+from load import HOST, Protocol, Run, Subscriber
 
 from relaytree.model.admission import NO_LOAD, add_load
 from relaytree.model.control_messages import Acknowledgement, NodeMessage, ReportRequest
@@ -49,8 +50,8 @@ TCP_INFO_BYTES_RECEIVED = struct.Struct("=128xQ")
 
 
 class NodeEnvironment:
-    def __init__(self, run: Run, uses_tls: bool) -> None:
-        self._run, self._profile, self._uses_tls = run, run.profile, uses_tls
+    def __init__(self, run: Run) -> None:
+        self._run, self._profile = run, run.profile
         self._first_child = FIRST_PARENT + run.profile.parent_count
         node_count = self._first_child + len(run.profile.children)
         self._listeners = [run.resources.enter_context(socket.create_server((HOST, 0))) for _ in range(node_count)]
@@ -64,7 +65,7 @@ class NodeEnvironment:
         self._frontend = create_endpoint("frontend", "frontend", f"{HOST}:{run.reserve_port()}")
         self._listeners[RELAY].close()
         create_cluster_directory(
-            run.directory, self._topology, [], [self._frontend], data_tls=uses_tls, http_tls=uses_tls
+            run.directory, self._topology, [], [self._frontend], data_tls=run.uses_tls, http_tls=run.uses_tls
         )
         self._secret = config.load_process_config(run.directory, nodes[RELAY].name).link_secret
         self._watermarks = itertools.count(LAST_SEQUENCE + 1)
@@ -83,8 +84,7 @@ class NodeEnvironment:
         children = await asyncio.gather(*map(self._open_child_link, range(self._first_child, len(self._listeners))))
         run.idle_rss_mib = run.get_rss_mib()
         viewers = [await run.connect(self._http_port) for _ in range(profile.viewer_count)]
-        if self._uses_tls:
-            parents, children, viewers = self._terminate_tls(parents, children, viewers)
+        run.send_probe, self._http_context = self._send_probe, tls.create_http_client_context(run.directory)
         run.publishers = [parents[profile.get_parent(channel)] for channel in range(profile.channel_count)]
         is_loaded = asyncio.Event()
         for connection in parents:
@@ -100,16 +100,8 @@ class NodeEnvironment:
         self._run.resources.push_async_callback(asyncio.wait, [task])
         self._run.resources.callback(task.cancel)
 
-    def _terminate_tls(self, *groups: list[socket.socket]) -> list[list[socket.socket]]:
-        directory, (parents, children, viewers) = self._run.directory, groups
-        credentials = [tls.load_credentials(directory, node.name) for node in self._topology.nodes]
-        contexts = [
-            *(credential.server_context for credential in credentials[FIRST_PARENT : self._first_child]),
-            *(credential.client_context for credential in credentials[self._first_child :]),
-            *[tls.create_http_client_context(directory)] * len(viewers),
-        ]
-        connections = iter(tls_proxy.start_proxies(self._run, [*parents, *children, *viewers], contexts))
-        return [[next(connections) for _ in group] for group in groups]
+    def _load_credentials(self, node: int) -> tls.Credentials:
+        return tls.load_credentials(self._run.directory, f"node-{node}")
 
     # The frontend.
 
@@ -117,8 +109,8 @@ class NodeEnvironment:
         """Every reservation changes in every epoch."""
         profile, rows = self._profile, []
         channel_load = compute_channel_load(compute_declared_descriptor(profile.create_channel(0)))
-        parent_channel_count = math.ceil(profile.channel_count / profile.parent_count)
-        links = [(parent, RELAY, parent_channel_count) for parent in range(FIRST_PARENT, self._first_child)]
+        channel_counts = Counter(map(profile.get_parent, range(profile.channel_count)))
+        links = [(FIRST_PARENT + parent, RELAY, count) for parent, count in sorted(channel_counts.items())]
         links += [(RELAY, child, len(channels)) for child, channels in enumerate(profile.children, self._first_child)]
         for source, target, channel_count in links:
             required_kbps = compute_required_kbps(*add_load(NO_LOAD, channel_load, channel_count), 0.0)
@@ -147,22 +139,24 @@ class NodeEnvironment:
 
     # Parents.
 
-    async def _accept_parent_link(self, parent: int) -> socket.socket:
+    async def _accept_parent_link(self, parent: int) -> Connection:
         self._listeners[parent].setblocking(False)
-        connection, _ = await asyncio.get_running_loop().sock_accept(self._listeners[parent])
+        tcp_socket, _ = await asyncio.get_running_loop().sock_accept(self._listeners[parent])
+        connection = self._run.adopt_connection(tcp_socket)
         exchange = Handshake(self._secret, f"node-{parent}")
-        exchange.verify_hello(await read_exactly(self._run.adopt_connection(connection), handshake.HELLO_SIZE))
-        await write_all(connection, exchange.create_challenge())
-        exchange.verify_proof(await read_exactly(connection, handshake.PROOF_SIZE))
+        exchange.verify_hello(await connection.read_exactly(handshake.HELLO_SIZE))
+        await connection.write_all(exchange.create_challenge())
+        exchange.verify_proof(await connection.read_exactly(handshake.PROOF_SIZE))
+        await self._run.start_tls(connection, self._load_credentials(parent).server_context)
         return connection
 
-    async def _serve_parent_link(self, connection: socket.socket, is_loaded: asyncio.Event) -> None:
+    async def _serve_parent_link(self, connection: Connection, is_loaded: asyncio.Event) -> None:
         """Grant each request. Once `is_loaded` is set, only the load generator may write to `connection`."""
         channels: list[int] = []
 
         async def send_keepalives() -> None:
             while not is_loaded.is_set():
-                await write_all(connection, b"".join(map(wire.encode_message, map(self._create_keepalive, channels))))
+                await connection.write_all(b"".join(map(wire.encode_message, map(self._create_keepalive, channels))))
                 await asyncio.sleep(KEEPALIVE_INTERVAL_S)
 
         self._start_task(send_keepalives())
@@ -173,7 +167,7 @@ class NodeEnvironment:
                 grant = wire.Grant(
                     message.channel, message.subscription_id, self._create_keepalive(message.channel), None, 0, 0
                 )
-                await write_all(connection, wire.encode_message(grant))
+                await connection.write_all(wire.encode_message(grant))
 
     def _create_keepalive(self, channel: int) -> wire.Keepalive:
         watermark = next(self._watermarks)
@@ -183,18 +177,26 @@ class NodeEnvironment:
 
     # Children and viewers.
 
-    async def _open_child_link(self, child: int) -> socket.socket:
+    async def _open_child_link(self, child: int) -> Connection:
         connection, exchange = await self._run.connect(self._link_port), Handshake(self._secret, f"node-{RELAY}")
-        await write_all(connection, exchange.create_hello(Hello(False, child, 1)))
-        exchange.verify_proof(await read_exactly(connection, handshake.CHALLENGE_SIZE))
-        await write_all(connection, exchange.create_confirmation())
+        await connection.write_all(exchange.create_hello(Hello(False, child, 1)))
+        exchange.verify_proof(await connection.read_exactly(handshake.CHALLENGE_SIZE))
+        await connection.write_all(exchange.create_confirmation())
+        await self._run.start_tls(connection, self._load_credentials(child).client_context)
         return connection
 
-    async def _subscribe_child(self, connection: socket.socket, channels: range) -> Subscriber:
+    async def _send_probe(self) -> None:
+        """Ask as a peer does that suspects the node."""
+        reader, writer = await asyncio.open_connection(HOST, self._link_port)
+        writer.write(Handshake(self._secret, f"node-{RELAY}").create_hello(Hello(True, FIRST_PARENT, 0)))
+        await reader.readexactly(1)
+        writer.close()
+
+    async def _subscribe_child(self, connection: Connection, channels: Sequence[int]) -> Subscriber:
         fields = {"hop_count": 0, "is_backup": False, "has_alternative": False, "watermark": 0, "viewer_count": 1}
         requests = [wire.Subscribe(channel, channel, kind=wire.RequestKind.JOIN, **fields) for channel in channels]
-        await write_all(connection, b"".join(map(wire.encode_message, requests)))
-        self._start_task(_send_pings(connection, self._uses_tls))
+        await connection.write_all(b"".join(map(wire.encode_message, requests)))
+        self._start_task(_send_pings(connection))
         missing_count = len(channels)
         while missing_count:
             message = wire.decode_parent_message(await _read_control_message(connection))
@@ -203,36 +205,39 @@ class NodeEnvironment:
             missing_count -= isinstance(message, wire.Grant)
         return Subscriber(connection, Protocol.LINK, channels)
 
-    async def _request_frames(self, connection: socket.socket, channel: int) -> Subscriber:
+    async def _request_frames(self, connection: Connection, channel: int) -> Subscriber:
+        await self._run.start_tls(connection, self._http_context)
         token = config.load_tokens(self._run.directory).view
         request = f"GET /v1/channels/channel-{channel}/frames HTTP/1.1\r\nHost: {HOST}\r\nAuthorization: Bearer {token}"
-        await write_all(connection, f"{request}\r\n\r\n".encode())
-        headers = await read_until(connection, b"\r\n\r\n")
+        await connection.write_all(f"{request}\r\n\r\n".encode())
+        headers = await connection.read_until(b"\r\n\r\n")
         if not headers.startswith(b"HTTP/1.1 200"):
             raise ConnectionRefusedError(headers.decode())
         return Subscriber(connection, Protocol.HTTP, [channel])
 
 
-async def _read_control_message(connection: socket.socket) -> bytes:
-    header = await read_exactly(connection, wire.MESSAGE_HEADER.size)
-    return header + await read_exactly(connection, wire.compute_message_size(header) - len(header))
+async def _read_control_message(connection: Connection) -> bytes:
+    header = await connection.read_exactly(wire.MESSAGE_HEADER.size)
+    return header + await connection.read_exactly(wire.compute_message_size(header) - len(header))
 
 
-async def _send_pings(connection: socket.socket, uses_tls: bool) -> None:
+async def _send_pings(connection: Connection) -> None:
     while True:
-        ping = wire.Ping(int(time.monotonic() * 1000), 0 if uses_tls else _get_received_size(connection))
-        await write_all(connection, wire.encode_message(ping))
+        ping = wire.Ping(int(time.monotonic() * 1000), _get_received_size(connection))
+        await connection.write_all(wire.encode_message(ping))
         await asyncio.sleep(1.0)
 
 
-def _get_received_size(connection: socket.socket) -> int:
+def _get_received_size(connection: Connection) -> int:
     """Return a lower bound of the bytes that the load generator and this process have read since the handshake."""
+    if connection.receiving_key is not None:  # The node splices no encrypted byte, so it requires no confirmation.
+        return 0
     (arrived_size,) = TCP_INFO_BYTES_RECEIVED.unpack(
-        connection.getsockopt(socket.IPPROTO_TCP, socket.TCP_INFO, TCP_INFO_BYTES_RECEIVED.size)
+        connection.socket.getsockopt(socket.IPPROTO_TCP, socket.TCP_INFO, TCP_INFO_BYTES_RECEIVED.size)
     )
-    unread_size = int.from_bytes(fcntl.ioctl(connection, termios.FIONREAD, bytes(4)), sys.byteorder)
+    unread_size = int.from_bytes(fcntl.ioctl(connection.socket, termios.FIONREAD, bytes(4)), sys.byteorder)
     return max(0, int(arrived_size) - unread_size - handshake.CHALLENGE_SIZE)
 
 
-async def prepare_node(run: Run, source_directory: str | None = None, uses_tls: bool = False) -> None:
-    await NodeEnvironment(run, uses_tls).prepare(source_directory)
+async def prepare_node(run: Run, source_directory: str | None = None) -> None:
+    await NodeEnvironment(run).prepare(source_directory)

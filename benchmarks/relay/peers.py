@@ -4,18 +4,20 @@ import asyncio
 import ctypes
 import os
 import socket
+import ssl
 import struct
 import subprocess
 
 import psutil
-from load import HOST, Protocol, Run, Subscriber, encode_parameters, read_exactly, read_until, write_all
+from connection import Connection
+from load import HOST, Protocol, Run, Subscriber, encode_parameters
 
 from relaytree.model.sizing import REPLAY_DURATION_S
 from relaytree.node.io.connections import avoid_pacing
 from relaytree.node.io.tick import EXTENDED_TICK_S
 
-# One scheduler thread on the one CPU, and a collection only when the heap has grown by 400%.
-NATS_ENVIRONMENT = {"GOMAXPROCS": "1", "GOGC": "400"}
+# A collection only when the heap has grown by 400%.
+NATS_ENVIRONMENT = {"GOGC": "400"}
 NGINX_RTMP_MODULE = "/usr/lib/nginx/modules/ngx_rtmp_module.so"
 # Above the largest frame, so that each frame is one chunk, one buffer and one system call. The default is 4096.
 RTMP_CHUNK_SIZE = 131072
@@ -33,13 +35,13 @@ async def prepare_roofline(run: Run) -> None:
             for _ in range(profile.parent_count + len(profile.children))
         ]
     for _, connection in pairs:
-        connection.setblocking(True)
-    descriptors = [connection.fileno() for _, connection in pairs]
+        connection.socket.setblocking(True)
+    descriptors = [connection.socket.fileno() for _, connection in pairs]
     ring_size = profile.channel_count * profile.bitrate_kbps * 125 * REPLAY_DURATION_S / profile.parent_count
     parameters = [EXTENDED_TICK_S * 1e6, ring_size, profile.channel_count, profile.parent_count]
     parameters += [*descriptors[: profile.parent_count], len(profile.children)]
     for (connection, relay_connection), channels in zip(pairs[profile.parent_count :], profile.children, strict=True):
-        parameters += [relay_connection.fileno(), len(channels), *channels]
+        parameters += [relay_connection.socket.fileno(), len(channels), *channels]
         run.subscribers.append(Subscriber(connection, Protocol.LINK, channels))
     run.publishers = [pairs[profile.get_parent(channel)][0] for channel in range(profile.channel_count)]
     command = [run.build_directory / "roofline_relay"]
@@ -52,14 +54,21 @@ async def prepare_roofline(run: Run) -> None:
 async def prepare_nats(run: Run, executable: str = "nats-server") -> None:
     profile, port = run.profile, run.reserve_port()
     command = [executable, "--addr", HOST, "--port", port, "--log", run.directory / "nats.log"]
+    context = ssl.create_default_context()
+    if run.uses_tls:
+        certificate_path = _create_certificate(run)
+        command += ["--tls", "--tlscert", certificate_path, "--tlskey", run.directory / "key.pem"]
+        context.load_verify_locations(certificate_path)
     run.start_relay(command, env=NATS_ENVIRONMENT | dict(os.environ))
     await _tune_listener(run)
 
-    async def connect_client(channels: range) -> socket.socket:
+    async def connect_client(channels: range) -> Connection:
         connection = await run.connect(port)
+        await connection.read_until(b"\r\n")  # INFO precedes the handshake.
+        await run.start_tls(connection, context)
         subscriptions = "".join(f"SUB c.{channel} {channel}\r\n" for channel in channels)
-        await write_all(connection, f'CONNECT {{"verbose":false,"pedantic":false}}\r\n{subscriptions}PING\r\n'.encode())
-        await read_until(connection, b"PONG\r\n")
+        await connection.write_all(f'CONNECT {{"verbose":false,"pedantic":false}}\r\n{subscriptions}PING\r\n'.encode())
+        await connection.read_until(b"PONG\r\n")
         return connection
 
     parents = [await connect_client(range(0)) for _ in range(profile.parent_count)]
@@ -68,6 +77,13 @@ async def prepare_nats(run: Run, executable: str = "nats-server") -> None:
     viewers = [range(channel, channel + 1) for channel in range(profile.viewer_count)]
     for channels in (*profile.children, *viewers):
         run.subscribers.append(Subscriber(await connect_client(channels), Protocol.NATS, channels))
+
+
+def _create_certificate(run: Run) -> str:
+    command = "openssl req -x509 -newkey ec -pkeyopt ec_paramgen_curve:P-256 -nodes -keyout key.pem -out server.pem"
+    arguments = ["-subj", "/CN=relay", "-addext", f"subjectAltName=IP:{HOST}"]
+    subprocess.run([*command.split(), *arguments], cwd=run.directory, check=True, capture_output=True)
+    return str(run.directory / "server.pem")
 
 
 async def prepare_nginx(run: Run) -> None:
@@ -114,10 +130,10 @@ async def _tune_listener(run: Run) -> None:
         avoid_pacing(listener)
 
 
-async def _open_rtmp_stream(run: Run, port: int, command: str, channel: int) -> socket.socket:
+async def _open_rtmp_stream(run: Run, port: int, command: str, channel: int) -> Connection:
     connection = await run.connect(port)
-    await write_all(connection, b"\x03" + bytes(RTMP_HANDSHAKE_SIZE))
-    answer = await read_exactly(connection, 1 + 2 * RTMP_HANDSHAKE_SIZE)
+    await connection.write_all(b"\x03" + bytes(RTMP_HANDSHAKE_SIZE))
+    answer = await connection.read_exactly(1 + 2 * RTMP_HANDSHAKE_SIZE)
     application = b"\x03" + _encode_amf_string("app")[1:] + _encode_amf_string("live") + b"\x00\x00\x09"
     messages = [
         answer[1 : 1 + RTMP_HANDSHAKE_SIZE],
@@ -126,7 +142,7 @@ async def _open_rtmp_stream(run: Run, port: int, command: str, channel: int) -> 
         _encode_rtmp_command("createStream", 0, b"\x05"),
         _encode_rtmp_command(command, 1, b"\x05" + _encode_amf_string(f"c{channel}")),
     ]
-    await write_all(connection, b"".join(messages))
+    await connection.write_all(b"".join(messages))
     return connection
 
 

@@ -19,7 +19,7 @@
 enum { READ_SIZE = 1 << 20, MAX_LINK_COUNT = 256, MAX_BUFFER_COUNT = 1024, REPLAY_FRAME_COUNT = 90 };
 
 typedef struct __attribute__((packed)) {
-    uint8_t kind; uint16_t channel; uint64_t watermark;
+    uint8_t kind; uint16_t channel; uint64_t watermark, ingest_time_us;
     uint8_t record_kind, flags; uint32_t length; uint64_t sequence, origin_time_us;
 } LinkHeader;
 typedef struct { int descriptor; char *ring; size_t start, end; } Parent;
