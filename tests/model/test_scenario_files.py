@@ -189,3 +189,36 @@ def test_invalid_backup_origin_is_rejected(tmp_path, name, message):
     write_files(tmp_path, channels=f"{header}\nnews,origin,1500,30,2,5,{name}\n")
     with pytest.raises(InputError, match=f"channels.csv:2: column 'backup_origin' .*{message}"):
         read_scenario(tmp_path)
+
+
+def format_channels(*rows):
+    header = "channel,origin,bitrate_kbps,fps,keyframe_interval_s,keyframe_ratio,program,priority\n"
+    return header + "".join(f"{name},origin,1500,30,2,5,{program},{priority}\n" for name, program, priority in rows)
+
+
+@pytest.mark.parametrize("form", SPREADSHEET_FORMS)
+def test_programs_and_priorities_are_read_and_written(tmp_path, form):
+    channels = format_channels(("news", "=live", 7), ("news-sd", "=live", ""), ("shopping", "", -2))
+    write_files(tmp_path, SPREADSHEET_FORMS[form], channels=channels)
+    scenario = read_scenario(tmp_path)
+    values = [(channel.program, channel.priority) for channel in scenario.topology.channels]
+    assert values == [("=live", 7), ("=live", 0), (None, -2)]
+    write_scenario(scenario, tmp_path / "copy")
+    assert read_scenario(tmp_path / "copy").topology == scenario.topology
+
+
+@pytest.mark.parametrize(
+    ("program", "priority", "message"),
+    [
+        ("sports", 0, "column 'program' has value 'sports': expected a name that no channel has"),
+        ("..", 0, "column 'program' has value '..': cannot be part of a URL"),
+        ("x" * 101, 0, "column 'program' .*over 100 characters"),
+        ("", 1.5, "column 'priority' has value '1.5': expected an integer"),
+        ("", "high", "column 'priority' has value 'high': expected a number"),
+        ("", "1e30", "column 'priority' has value '1e30': expected a number from -1000000000 to 1000000000"),
+    ],
+)
+def test_invalid_program_or_priority_is_rejected(tmp_path, program, priority, message):
+    write_files(tmp_path, channels=format_channels(("news", program, priority), ("sports", "", 0)))
+    with pytest.raises(InputError, match=f"channels.csv:2: {message}"):
+        read_scenario(tmp_path)

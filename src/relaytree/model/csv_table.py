@@ -50,11 +50,15 @@ class CsvTable:
         texts: list[str] = self._get_column(column).to_pylist()
         return texts
 
-    def get_unique_names(self, column: str) -> list[str]:
+    def get_optional_names(self, column: str) -> list[str | None]:
         names = self.get_texts(column)
-        self.require(column, [bool(name) for name in names], "expected a name")
         self.require(column, [len(name) <= MAX_NAME_LENGTH for name in names], f"over {MAX_NAME_LENGTH} characters")
         self.require(column, [not _CONTROL_CHARACTER_PATTERN.search(name) for name in names], "has a control character")
+        return [name or None for name in names]
+
+    def get_unique_names(self, column: str) -> list[str]:
+        self.require(column, [name is not None for name in self.get_optional_names(column)], "expected a name")
+        names = self.get_texts(column)
         self.require_unique(column, names, "duplicate name")
         return names
 
@@ -89,6 +93,11 @@ class CsvTable:
         is_in_range = (numbers >= minimum) & (numbers <= maximum)
         self.require(column, is_in_range | is_default, f"expected a number from {minimum:.10g} to {maximum:.10g}")
         return numbers if default is None else np.where(is_default, default, numbers)
+
+    def get_integers(self, column: str, minimum: int, maximum: int, default: int | None = None) -> NDArray[np.int64]:
+        numbers = self.get_numbers(column, minimum, maximum, default)
+        self.require(column, numbers % 1 == 0, "expected an integer")
+        return numbers.astype(np.int64)
 
     def get_optional_numbers(self, column: str, minimum: float, maximum: float) -> list[float | None]:
         numbers = self.get_numbers(column, minimum, maximum, math.nan).tolist()

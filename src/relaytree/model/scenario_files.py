@@ -46,7 +46,7 @@ _COLUMNS = {
     "trunks": (("source_site", "target_site", "delay_ms", "price_per_mbps", "capacity_mbps"), ()),
     "channels": (
         ("channel", "origin", "bitrate_kbps", "fps", "keyframe_interval_s", "keyframe_ratio"),
-        ("delay_bound_ms", "backup_origin"),
+        ("delay_bound_ms", "backup_origin", "program", "priority"),
     ),
     "demand": (("time_s", "channel", "edge", "viewers"), ()),
     "faults": (("time_s", "action", "target"), ("duration_s", "level", "period_s")),
@@ -59,6 +59,7 @@ _MAX_BITRATE_KBPS = 1_000_000
 _MAX_TIME_S = 1e7
 _MAX_VIEWER_COUNT = 1_000_000_000
 _MAX_FAULT_COUNT = 100_000
+_MAX_PRIORITY = 1_000_000_000
 _SYMBOLIC_FAULT_TARGETS = ("planner:leader", "planner:follower", "planner:all", "relay:busiest")
 _SITE_DESCRIPTION = "a site of sites.csv"
 
@@ -98,6 +99,7 @@ def write_scenario(scenario: Scenario, directory: Path, is_compressed: bool = Tr
                 *(c.name, nodes[c.origin].name),
                 *(c.bitrate_kbps, c.fps, c.keyframe_interval_s, c.keyframe_ratio, c.delay_bound_ms),
                 None if c.backup_origin is None else nodes[c.backup_origin].name,
+                *(c.program, c.priority),
             )
             for c in channels
             if not c.is_removed
@@ -222,12 +224,18 @@ def _read_channels(table: CsvTable, nodes: Sequence[Node]) -> tuple[Channel, ...
             table.get_numbers("delay_bound_ms", 0.001, _MAX_DELAY_MS, DEFAULT_DELAY_BOUND_MS).tolist(),
             [False] * table.row_count,
             backup_origins,
+            table.get_optional_names("program"),
+            table.get_integers("priority", -_MAX_PRIORITY, _MAX_PRIORITY, 0).tolist(),
         )
     )
     is_distinct = [channel.backup_origin != channel.origin for channel in channels]
     table.require("backup_origin", is_distinct, "expected a node other than origin")
     # HTTP clients remove these segments from a URL's path, also if they are percent-encoded.
     table.require("channel", [channel.name not in (".", "..") for channel in channels], "cannot be part of a URL")
+    table.require("program", [channel.program not in (".", "..") for channel in channels], "cannot be part of a URL")
+    channel_names = {channel.name for channel in channels}
+    is_distinct = [channel.program not in channel_names for channel in channels]
+    table.require("program", is_distinct, "expected a name that no channel has")
     is_within_limit = [math.ceil(channel.keyframe_size_bytes) <= MAX_FRAME_SIZE_BYTES for channel in channels]
     table.require("bitrate_kbps", is_within_limit, f"gives keyframes above the limit of {MAX_FRAME_SIZE_BYTES} bytes")
     return channels
@@ -248,9 +256,7 @@ def _read_demand(table: CsvTable, topology: Topology) -> NDArray[Any]:
     channel_names = [channel.name for channel in topology.channels]
     demand["channel"] = table.get_indexes("channel", channel_names, "a channel of channels.csv")
     demand["edge"] = _get_node_indexes(table, "edge", topology.nodes)
-    viewer_counts = table.get_numbers("viewers", 0, _MAX_VIEWER_COUNT)
-    table.require("viewers", viewer_counts % 1 == 0, "expected an integer")
-    demand["viewers"] = viewer_counts
+    demand["viewers"] = table.get_integers("viewers", 0, _MAX_VIEWER_COUNT)
     return demand
 
 

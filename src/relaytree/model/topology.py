@@ -67,6 +67,8 @@ class Channel(msgspec.Struct, frozen=True, gc=False):
     delay_bound_ms: float = DEFAULT_DELAY_BOUND_MS
     is_removed: bool = False
     backup_origin: int | None = None  # `origin_assignment` decides which of the two is active.
+    program: str | None = None  # Channels with the same value are renditions, and have aligned keyframes.
+    priority: int = 0  # A higher one is admitted first, is shed last, and may displace lower ones.
 
     @property
     def frames_per_keyframe(self) -> int:
