@@ -14,7 +14,7 @@ def start_watched_cluster():
     for edge in range(1, 7):
         cluster.add_viewers(0, edge)
     cluster.network.run_for(4.0)
-    return cluster, next(iter(cluster.network.processes[ORIGIN].core.state.channels[0].downstreams))
+    return cluster, next(iter(cluster.network.processes[ORIGIN].core.state.channels[0].children.downstreams))
 
 
 @pytest.mark.parametrize(

@@ -31,7 +31,7 @@ def test_only_a_lasting_shortage_of_a_wide_link_drains_its_sender(duration_s, le
         for edge in (2, 3, 5):
             cluster.add_viewers(channel, edge)
     cluster.network.run_for(3.0)
-    parent = cluster.network.processes[5].core.state.channels[1].active.link.source
+    parent = cluster.network.processes[5].core.state.channels[1].route.active.link.source
     cluster.network.throttle_path((parent, 5), level, duration_s)
     cluster.network.run_for(2.5)
     assert count_slow_resources(cluster.engine.plan) == expected_count

@@ -116,7 +116,7 @@ def start_long_chain(seed):
     sinks, path = cluster.add_viewers(0, 10), [10]
     cluster.network.run_for(8.0)
     while path[-1]:
-        path.append(cluster.network.processes[path[-1]].core.state.channels[0].active.link.source)
+        path.append(cluster.network.processes[path[-1]].core.state.channels[0].route.active.link.source)
     return cluster, sinks, path[1:]
 
 

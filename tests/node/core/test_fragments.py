@@ -34,7 +34,7 @@ def send_large_frame(overlay):
     process, payload = overlay.get_process(0), overlay.generator.randbytes(PAYLOAD_SIZE)
     channel = process.core.state.channels[0]
     sequence = channel.buffer.last_sequence + 1
-    channel.watermark += 1
+    channel.raise_watermark(channel.watermark + 1)
     frame = encode_frame(0, channel.watermark, 1, sequence, int(process.get_wall_time_s() * 1e6), payload)
     channel.buffer.add_frame(sequence, frame, is_keyframe=True)
     frames.forward_live_frame(channel, sequence, frame)

@@ -22,9 +22,9 @@ def test_move_waits_and_is_reported_until_its_link_is_fast_again(moving_node):
     chain.network.run_for(1)
     for _ in range(8):
         chain.network.run_for(0.5)
-        assert core.state.channels[0].active.link.source == moving_node - 1
+        assert core.state.channels[0].route.active.link.source == moving_node - 1
         assert core.create_report(is_snapshot=False).slow_sources_ms[0] > link.row.hop_delay_ms + 70
     chain.network.delays_s |= dict.fromkeys(link_keys, 0.005)
     chain.network.run_for(8)
-    assert core.state.channels[0].active.link is link
+    assert core.state.channels[0].route.active.link is link
     chain.assert_complete_delivery()

@@ -41,7 +41,7 @@ def test_loss_of_the_gateway_ends_no_stream(delay_s, edges, is_graceful):
     network.run_for(8.0)
     takeover_time_s = cluster.takeover_time_s = network.now_s + TAKEOVER_TIMEOUT_S
     network.run_for(TAKEOVER_TIMEOUT_S + delay_s)
-    gateway = next(each for each in network.processes[1:] if each.core.state.channels[0].active.link.source == 0)
+    gateway = next(each for each in network.processes[1:] if each.core.state.channels[0].route.active.link.source == 0)
     if is_graceful:
         gateway.core.start_draining()
         network.run_for(1.0)

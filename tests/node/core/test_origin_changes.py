@@ -63,7 +63,7 @@ class TwoOriginOverlay(Overlay):
     def _send_frame(self, node: int) -> None:
         process, payload = self.get_process(node), self.generator.randbytes(1000)
         if process.core.plan.can_publish(0) and not self.is_silent:
-            if not process.core.state.get_or_create_channel(0).has_publisher:
+            if not process.core.state.get_or_create_channel(0).stream.has_publisher:
                 process.core.set_publisher_state(0, True)
             sequence = process.core.publish_frame(0, payload, 0, int(process.get_wall_time_s() * 1e6))
             assert sequence not in self.published[0]

@@ -64,7 +64,7 @@ def run_missed_transport_stream_failover(monkeypatch, frames_per_keyframe, durat
         process, payload = overlay.get_process(node), 5 * NULL_PACKET
         if process.core.plan.can_publish(0):
             channel = process.core.state.get_or_create_channel(0)
-            if not channel.has_publisher:
+            if not channel.stream.has_publisher:
                 process.core.set_publisher_state(0, True)
             is_keyframe = (channel.buffer.last_sequence + 1) % 2**EPOCH_SHIFT % frames_per_keyframe == 0
             sequence = process.core.publish_frame(0, payload, is_keyframe, int(process.get_wall_time_s() * 1e6))

@@ -66,7 +66,7 @@ def grant_equal_watermark(monkeypatch):
 
 
 def remove_freeze(monkeypatch):
-    monkeypatch.setattr(Channel, "is_frozen", property(lambda channel: channel.active is None))
+    monkeypatch.setattr(Channel, "is_frozen", property(lambda channel: channel.route.active is None))
 
 
 def forward_watermark_while_frozen(monkeypatch):
@@ -134,7 +134,7 @@ def remove_failure_detection(monkeypatch):
 
 def remove_unsubscribe(monkeypatch):
     def close_upstream(self, subscription, is_known_to_parent=False, original=upstream.UpstreamManager.close_upstream):
-        original(self, subscription, is_known_to_parent or subscription.channel.watcher is None)
+        original(self, subscription, is_known_to_parent or subscription.channel.viewers.watcher is None)
 
     monkeypatch.setattr(upstream.UpstreamManager, "close_upstream", close_upstream)
 

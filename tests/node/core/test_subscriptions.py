@@ -524,13 +524,13 @@ def test_resumed_origin_sends_no_keepalive_before_it_has_read_its_publisher():
     overlay = create_overlay({1: (0, 0)}, channels=[VIDEO_CHANNEL])
     add_viewers(overlay, [(1, 0)])
     channel = overlay.get_process(1).core.state.channels[0]
-    keepalive_watermark = channel.keepalive_watermark
+    keepalive_watermark = channel.stream.keepalive_watermark
     overlay.network.pause_process(0, 0.8)
     overlay.size_factors[0] = 0.0
     overlay.network.run_for(0.95)
-    assert channel.keepalive_watermark == keepalive_watermark
+    assert channel.stream.keepalive_watermark == keepalive_watermark
     overlay.network.run_for(0.25)
-    assert channel.keepalive_watermark > keepalive_watermark
+    assert channel.stream.keepalive_watermark > keepalive_watermark
 
 
 @pytest.mark.parametrize("is_move", [False, True])
@@ -746,7 +746,7 @@ def test_counter_passes_32_bits_only_below_the_numbers_of_a_restart(has_later_ep
     if has_later_epoch:
         overlay.save_epoch()
     channel = overlay.get_process(0).core.state.channels[0]
-    channel.watermark = (2 << EPOCH_SHIFT) - 10
+    channel.reset_watermark((2 << EPOCH_SHIFT) - 10)
     channel.buffer.abandon_frames_before(channel.watermark + 1)
     (sink,) = add_viewers(overlay, [(5, 0)])
     assert (max(overlay.published[0]) > 2 << EPOCH_SHIFT) == has_later_epoch

@@ -10,7 +10,7 @@ from collections import deque
 from collections.abc import Callable, Mapping, Set
 from operator import attrgetter
 
-from relaytree.model.node_plan import NO_NODE, NodePlan, NodeUpdate, StaleIndexes
+from relaytree.model.node_plan import NodePlan, NodeUpdate, StaleIndexes
 from relaytree.model.rate_requests import Purpose
 from relaytree.model.refusal import Refusal
 from relaytree.model.reports import NodeReport
@@ -113,7 +113,7 @@ class ForwardingCore:
 
     def is_awaiting_answer(self) -> bool:
         """Return whether a child waits for the answer to a request. A long tick would delay it on every hop."""
-        return any(channel.waiting_downstreams for channel in self.state.channel_deadlines_s)
+        return any(channel.children.waiting_downstreams for channel in self.state.channel_deadlines_s)
 
     def is_awaiting_tokens(self) -> bool:
         """Return whether a frame waits for a token bucket, here or at a parent. A long tick would delay it twice."""
@@ -125,7 +125,11 @@ class ForwardingCore:
 
     def count_supplied_children(self) -> int:
         """Return the child subscriptions, without those of channels that every parent has failed to provide."""
-        return sum(len(channel.downstreams) for channel in self.state.channels.values() if not channel.is_blocked)
+        return sum(
+            len(channel.children.downstreams)
+            for channel in self.state.channels.values()
+            if not channel.route.is_blocked
+        )
 
     def count_child_subscriptions(self) -> int:
         return sum(len(link.downstreams) for link in self.state.active_outgoing_links)
@@ -153,21 +157,21 @@ class ForwardingCore:
         state = self.state.get_or_create_channel(channel)
         if state.is_origin:
             self._origin.start_channel(state)
-        state.watcher, state.listener, state.notified_refusal = listener, None, None
-        state.watch_time_s = self.state.clock()
+        state.viewers.set_watcher(listener, self.state.clock())
         self._schedule_update(state)
 
     def unwatch_channel(self, channel: int) -> None:
         state = self.state.channels.get(channel)
         if state is not None:
             self.set_viewer_count(channel, 0)
-            state.watcher = state.listener = None
+            state.viewers.remove_watcher()
             self._schedule_update(state)
 
     def set_viewer_count(self, channel: int, viewer_count: int) -> None:
         state = self.state.channels[channel]
-        if viewer_count != state.viewer_count:
-            state.viewer_count = self._changed_viewer_counts[channel] = viewer_count
+        if viewer_count != state.viewers.count:
+            state.viewers.set_count(viewer_count)
+            self._changed_viewer_counts[channel] = viewer_count
             self.state.note_viewer_count(state)
 
     def get_buffered_frames(self, channel: int) -> Mapping[int, Buffer]:
@@ -175,7 +179,7 @@ class ForwardingCore:
 
     def is_newest_sequence(self, channel: int, sequence: int) -> bool:
         state = self.state.channels[channel]
-        return state.is_healthy and state.loss_time_s is None and sequence >= state.buffer.last_sequence
+        return state.is_healthy and state.route.loss_time_s is None and sequence >= state.buffer.last_sequence
 
     def is_catching_up(self, channel: int) -> bool:
         state = self.state.channels[channel]
@@ -193,7 +197,7 @@ class ForwardingCore:
         state = self.state.channels[channel]
         sequence = state.buffer.keyframe_sequence or 0
         is_available = sequence >= state.buffer.replay_limit or sequence in state.buffer
-        return sequence if is_available and sequence > state.ended_sequence else None
+        return sequence if is_available and sequence > state.stream.ended_sequence else None
 
     def get_replay_limit(self, channel: int) -> int:
         return self.state.channels[channel].buffer.replay_limit
@@ -226,15 +230,15 @@ class ForwardingCore:
         state = self.state.channels[channel]
         if state.admission_state:
             return admission_probes.describe_probe(self.state)
-        return state.overload or revocation.check_path_delay(self.state, state)
+        return state.route.overload or revocation.check_path_delay(self.state, state)
 
     def get_present_overload(self) -> Refusal | None:
         return self.state.overload.get_refusal(self.state.clock())
 
     def get_loss_cause(self, channel: int) -> Refusal | None:
         node, now_s = self.state, self.state.clock()
-        if now_s < node.channels[channel].displacement_end_s:
-            return node.channels[channel].displacement
+        if now_s < node.channels[channel].route.displacement_end_s:
+            return node.channels[channel].route.displacement
         if not (node.channels[channel].is_path_slow(now_s) or node.overload.is_ingress_limited(now_s)):
             return self.get_overload(channel)
         message = f"a node or link on the path to {self.plan.name} delays frames by over {1000 * MAX_LAG_S:.0f} ms"
@@ -242,7 +246,7 @@ class ForwardingCore:
 
     def get_failure_time_s(self, channel: int) -> float:
         # A slowdown begins before the loss that it causes.
-        return -math.inf if self.get_loss_cause(channel) else self.state.channels[channel].failure_time_s
+        return -math.inf if self.get_loss_cause(channel) else self.state.channels[channel].route.failure_time_s
 
     def get_path_delay_s(self, channel: int) -> float:
         state = self.state.channels[channel]
@@ -351,7 +355,7 @@ class ForwardingCore:
         for index, refusal in stale.channels.items():
             self._changed_viewer_counts.pop(index, None)
             if (channel := node.channels.get(index)) is not None:
-                for downstream in list(channel.downstreams.values()):
+                for downstream in list(channel.children.downstreams.values()):
                     self._downstreams.refuse_downstream(downstream, Refusal("unreachable", refusal.message))
                 self._release_channel(channel)
                 node.changed_channels.pop(channel, None)
@@ -371,21 +375,17 @@ class ForwardingCore:
     def _apply_route(self, channel: Channel) -> None:
         definition = self.plan.directory.channels[channel.index]
         if definition.is_removed:
-            for downstream in list(channel.downstreams.values()):
+            for downstream in list(channel.children.downstreams.values()):
                 self._downstreams.refuse_downstream(
                     downstream, Refusal("unreachable", f"{definition.name} was removed")
                 )
         is_late = revocation.check_path_delay(self.state, channel) is not None
         if self.plan.is_channel_revoked(channel.index) and self.plan.refusals[channel.index].reason != "delay":
-            if channel.is_healthy:
-                channel.displacement = self.plan.refusals[channel.index]
-                channel.displacement_end_s = self.state.clock() + STALL_TIMEOUT_S
-            for upstream in channel.get_upstreams():
-                self._upstreams.fail_upstream(upstream, self.plan.refusals[channel.index])
+            self._upstreams.displace_channel(channel, self.plan.refusals[channel.index])
         parents = self.plan.get_parents(channel.index)
-        if parents == channel.parents and should_skip_epoch_retry(self.state, channel):
+        if parents == channel.route.parents and should_skip_epoch_retry(self.state, channel):
             return
-        if parents != channel.parents or channel.is_detoured or not channel.is_healthy:
+        if parents != channel.route.parents or channel.route.is_detoured or not channel.is_healthy:
             self._upstreams.set_parents(channel, parents)
         elif is_late or channel.index in self.plan.refusals or channel.revocation_time_s < math.inf:
             self.state.mark_changed(channel)
@@ -405,18 +405,20 @@ class ForwardingCore:
             self.plan.leave_former_tree(channel.index, final_sequence)
             self._change_origin(channel, former_tree.assignment.node)
             self._apply_route(channel)
-        elif channel.path_state is PathState.FAILED and former_tree.parents is not None:
+        elif channel.children.path_state is PathState.FAILED and former_tree.parents is not None:
             self.plan.former_trees[channel.index] = former_tree._replace(parents=None)
             self._apply_route(channel)
 
     def _change_origin(self, channel: Channel, former_origin: int) -> None:
         if not channel.is_origin:
             self._upstreams.leave_former_origin(channel, former_origin)
-            if channel.active is None:  # A shortage on the former path must not turn the failover's gap into an end.
-                channel.overload, channel.is_shed, channel.slow_path_time_s = None, False, -math.inf
+            if (
+                channel.route.active is None
+            ):  # A shortage on the former path must not turn the failover's gap into an end.
+                self._upstreams.clear_shortage(channel)
         elif self.plan.get_assignment(channel.index).node != self.plan.index:
             refusal = Refusal("unreachable", f"{self.plan.name} is no longer the active origin")
-            for downstream in list(channel.downstreams.values()):
+            for downstream in list(channel.children.downstreams.values()):
                 self._downstreams.refuse_downstream(downstream, refusal)
 
     def _may_be_origin(self) -> bool:
@@ -452,11 +454,16 @@ class ForwardingCore:
         pause_end_s, self._pause_end_s = self._pause_end_s, math.inf
         message = f"{self.plan.name} was paused, and has found no parent within {PAUSE_RECOVERY_TIMEOUT_S:g} s"
         for channel in list(self.state.channels.values()):
-            is_lost = channel.loss_time_s is not None and channel.loss_time_s < pause_end_s and not channel.is_healthy
-            if is_lost and channel.listener is not None:
-                channel.listener.handle_end(Refusal("unreachable", message))
+            is_lost = (
+                channel.route.loss_time_s is not None
+                and channel.route.loss_time_s < pause_end_s
+                and not channel.is_healthy
+            )
+            if is_lost and channel.viewers.listener is not None:
+                channel.viewers.listener.handle_end(Refusal("unreachable", message))
 
     def _update_channel(self, channel: Channel, now_s: float) -> None:
+        route, children = channel.route, channel.children
         node = self.state
         if channel.index in node.plan.former_trees and not channel.is_origin:
             self._follow_switchover(channel, now_s)
@@ -466,51 +473,49 @@ class ForwardingCore:
         if channel.is_origin:
             channel.buffer.take_new_holes()
             self._downstreams.notify_children(channel, PathState.HEALTHY, is_forced=False)
-        elif channel.watcher is None and not channel.downstreams:
+        elif channel.viewers.watcher is None and not children.downstreams:
             self._release_channel(channel)
             return
         elif (refusal := revocation.update_revocation(node, channel, now_s)) is not None:
-            channel.refusal = refusal
+            self._upstreams.record_refusal(channel, refusal)
             self._end_receivers(channel, refusal, is_overload=False)
             return
         else:
             path_state = self._upstreams.update_upstreams(channel, now_s)
-            if channel.is_shed and channel.active is None and self._is_end_due(channel, now_s):
-                assert channel.overload is not None
-                self._end_receivers(channel, channel.overload, is_overload=True)
+            if route.is_shed and route.active is None and self._is_end_due(channel, now_s):
+                assert route.overload is not None
+                self._end_receivers(channel, route.overload, is_overload=True)
             self._downstreams.notify_children(channel, path_state, is_forced=self._catch_up_watermark(channel))
-            if now_s >= channel.slowdown_deadline_s:
+            if now_s >= channel.slowdown.deadline_s:
                 self._apply_slowdown_deadline(channel)
             deadline_s = postpone_update(node, channel, self._upstreams.get_deadline_s(channel, now_s))
-            deadline_s = min(deadline_s, channel.revocation_time_s, channel.slowdown_deadline_s)
+            deadline_s = min(deadline_s, channel.revocation_time_s, channel.slowdown.deadline_s)
             if deadline_s < math.inf:
                 node.channel_deadlines_s[channel] = deadline_s
         self._downstreams.answer_requests(channel)
-        active = channel.active
+        active = route.active
         if active is not None:
             self._shedder.record_upstream(active)
-            is_detoured = active.link.source != channel.parents[0]
-            if is_detoured != channel.is_detoured and channel.candidate is None:
-                node.report_callback()  # The end of a detour acknowledges a move.
-            channel.is_detoured = is_detoured
-        if channel.is_detoured or not channel.is_healthy:
+            self._upstreams.update_detour(active)
+        if route.is_detoured or not channel.is_healthy:
             node.off_primary_channels[channel] = None
         self._notify_watcher(channel)
         self._report_slow_join(channel, now_s)
-        is_settled = not (channel.is_frozen or channel.waiting_downstreams or channel.stale_times_us)
+        is_settled = not (channel.is_frozen or children.waiting_downstreams or channel.stale_times_us)
         if active is not None and active.is_healthy and is_settled and channel not in node.changed_channels:
             slot = channel.buffer.slot
-            node.channel_table.set_steady_source(slot, active.link.source, channel.queues, channel.listener)
+            node.channel_table.set_steady_source(slot, active.link.source, children.queues, channel.viewers.listener)
 
     def _report_slow_join(self, channel: Channel, now_s: float) -> None:
         """Without a link from the primary parent, an early epoch would replace the headroom with a slow handshake."""
-        candidate = channel.candidate
-        if channel.watcher is None or channel.listener is not None:
-            channel.is_join_slow = False
-        elif candidate is not None and candidate.link.source == channel.parents[0] and not channel.is_join_slow:
+        route, viewers = channel.route, channel.viewers
+        candidate = route.candidate
+        if viewers.watcher is None or viewers.listener is not None:
+            viewers.set_join_slow(False)
+        elif candidate is not None and candidate.link.source == route.parents[0] and not viewers.is_join_slow:
             round_trip_s = 2 * candidate.link.row.fixed_delay_ms / 1000
-            if max(now_s - channel.watch_time_s, round_trip_s) >= JOIN_REPORT_DELAY_S:
-                channel.is_join_slow = True
+            if max(now_s - viewers.watch_time_s, round_trip_s) >= JOIN_REPORT_DELAY_S:
+                viewers.set_join_slow(True)
                 self.state.report_callback()
 
     def _is_end_due(self, channel: Channel, now_s: float) -> bool:
@@ -518,58 +523,53 @@ class ForwardingCore:
         overload = self.state.overload
         if overload.is_ingress_limited(now_s) and overload.ingress.queue_duration_s > REPAIR_DURATION_S:
             return True  # The shortage has lasted, and no route avoids this node.
-        return channel.loss_time_s is None or now_s >= channel.loss_time_s + REPAIR_DURATION_S
+        return channel.route.loss_time_s is None or now_s >= channel.route.loss_time_s + REPAIR_DURATION_S
 
     def _apply_slowdown_deadline(self, channel: Channel) -> None:
         """The stall timeout counts from the last live frame, which a growing queue delivers long after its start."""
-        active, candidate = channel.active, channel.candidate
+        active, candidate = channel.route.active, channel.route.candidate
         if (candidate and candidate.is_repair) or (active and active.path_state is PathState.LOST):
             return
-        is_gap_due = channel.is_healthy and channel.slowdown_deadline_s <= channel.slowdown_start_s + STALL_TIMEOUT_S
-        channel.slowdown_deadline_s = math.inf
-        if channel.listener is not None:
-            channel.listener.handle_slowdown_deadline(self.get_loss_cause(channel.index), is_gap_due)
+        is_gap_due = channel.is_healthy and channel.slowdown.deadline_s <= channel.slowdown.start_s + STALL_TIMEOUT_S
+        channel.slowdown.clear_deadline()
+        if channel.viewers.listener is not None:
+            channel.viewers.listener.handle_slowdown_deadline(self.get_loss_cause(channel.index), is_gap_due)
 
     def _end_receivers(self, channel: Channel, refusal: Refusal, is_overload: bool) -> None:
         """No parent provides a channel that was shed or revoked. What requests it from now on is a join."""
-        listener = channel.listener
-        for upstream in reversed(channel.get_upstreams()):
-            self._upstreams.close_upstream(upstream)
-            self.state.mark_changed(channel)
-        channel.listener = channel.loss_time_s = None
-        channel.is_shed, channel.last_parent, channel.missing_ranges = False, NO_NODE, []
-        for downstream in list(channel.downstreams.values()):
+        self._upstreams.abandon_channel(channel)
+        listener = channel.viewers.detach_listener()
+        for downstream in list(channel.children.downstreams.values()):
             self._downstreams.refuse_downstream(downstream, refusal, is_overload)
         if listener is not None:
             listener.handle_end(refusal)
 
     def _release_channel(self, channel: Channel) -> None:
-        active = channel.active
+        active = channel.route.active
         if active is not None and active.is_repair and self.check_measured_delay(channel.index):
             self.state.shed_repair_epochs[channel.index] = self.plan.epoch  # A queue has ended its streams.
         for upstream in channel.get_upstreams():
             self._upstreams.close_upstream(upstream)
-        if channel.is_detoured:
+        if channel.route.is_detoured:
             self.state.report_callback()
         del self.state.channels[channel.index]
         channel.buffer.release_slot()
 
     def _catch_up_watermark(self, channel: Channel) -> bool:
         """Return whether the watermark rose to one that arrived in a notice, or while the channel was frozen."""
-        if channel.active is None or channel.is_frozen or channel.active.watermark <= channel.watermark:
+        if channel.route.active is None or channel.is_frozen or channel.route.active.watermark <= channel.watermark:
             return False
-        channel.watermark = channel.active.watermark
+        channel.raise_watermark(channel.route.active.watermark)
         return True
 
     def _notify_watcher(self, channel: Channel) -> None:
-        if channel.watcher is not None:
-            channel.watcher.set_pacing_wait(channel.pacing_state.wait_ms)
-        if channel.watcher is not None and channel.is_healthy and channel.listener is None:
-            channel.listener = channel.watcher
-            channel.listener.handle_grant(channel.buffer.last_sequence)
+        viewers = channel.viewers
+        if viewers.watcher is not None:
+            viewers.watcher.set_pacing_wait(channel.pacing_state.wait_ms)
+        if viewers.watcher is not None and channel.is_healthy and viewers.listener is None:
+            viewers.notify_grant(channel.buffer.last_sequence)
         # During a retry, `refusal` is only the first parent's answer.
-        if channel.watcher is not None and channel.is_blocked and channel.candidate is None:
-            refusal = self.plan.refusals.get(channel.index, channel.refusal)
-            if refusal is not None and refusal != channel.notified_refusal:
-                channel.notified_refusal = refusal
-                channel.watcher.handle_refusal(refusal)
+        if viewers.watcher is not None and channel.route.is_blocked and channel.route.candidate is None:
+            refusal = self.plan.refusals.get(channel.index, channel.route.refusal)
+            if refusal is not None:
+                viewers.notify_refusal(refusal)

@@ -23,17 +23,21 @@ def create_report(node: NodeState, is_snapshot: bool) -> NodeReport:
     assert node.plan.epoch is not None
     report = NodeReport(node.plan.index, node.incarnation, node.plan.epoch, is_snapshot, is_draining=node.is_draining)
     if is_snapshot:
-        report.viewer_counts = {index: each.viewer_count for index, each in node.channels.items() if each.viewer_count}
+        report.viewer_counts = {
+            index: each.viewers.count for index, each in node.channels.items() if each.viewers.count
+        }
     now_s, overload = node.clock(), node.overload
     report.is_overloaded = overload.is_slow(now_s) or now_s < overload.capacity_loss_time_s + RECOVERY_BOUND_S
     report.is_overloaded |= overload.is_starved(now_s)
     # The planner answers these two lists with more rate, which cannot help against an overload.
     for channel in node.off_primary_channels:
-        primary_link = node.incoming_links.get(channel.parents[0])
-        if (channel.is_blocked or channel.is_join_slow) and channel.watcher is not None:
-            if channel.overload is None and not channel.is_path_slow(now_s):
+        primary_link = node.incoming_links.get(channel.route.parents[0])
+        if (channel.route.is_blocked or channel.viewers.is_join_slow) and channel.viewers.watcher is not None:
+            if channel.route.overload is None and not channel.is_path_slow(now_s):
                 report.blocked_channels.append(channel.index)
-        elif channel.is_detoured and channel.active and not (primary_link and primary_link.is_avoided(now_s)):
+        elif (
+            channel.route.is_detoured and channel.route.active and not (primary_link and primary_link.is_avoided(now_s))
+        ):
             report.detoured_channels.append(channel.index)
     _report_routes(node, report)
     for target, outgoing_link in node.outgoing_links.items():
@@ -77,10 +81,14 @@ def create_report(node: NodeState, is_snapshot: bool) -> NodeReport:
 def _report_routes(node: NodeState, report: NodeReport) -> None:
     """Write every difference between the node's subscriptions and the primary routes of its epoch."""
     channels = node.off_primary_channels | node.changed_channels
-    report.unserved_channels = tuple(each.index for each in channels if each.watcher and not each.is_healthy)
+    report.unserved_channels = tuple(each.index for each in channels if each.viewers.watcher and not each.is_healthy)
     for channel in channels:
-        if channel.active is not None and channel.is_healthy and channel.active.link.source != channel.parents[0]:
-            report.detour_parents[channel.index] = channel.active.link.source
+        if (
+            channel.route.active is not None
+            and channel.is_healthy
+            and channel.route.active.link.source != channel.route.parents[0]
+        ):
+            report.detour_parents[channel.index] = channel.route.active.link.source
 
 
 def _has_lagged(link: IncomingLink, now_s: float) -> bool:
@@ -97,7 +105,7 @@ def _is_late(node: NodeState, link: IncomingLink) -> bool:
         check_path_delay(node, each.channel, each.channel.excess_delay_ms)
         and not check_path_delay(node, each.channel, each.excess_delay_ms)
         for each in link.upstreams.values()
-        if each is each.channel.active
+        if each is each.channel.route.active
     )
 
 
@@ -123,10 +131,10 @@ def _create_channel_status(node: NodeState, channel: Channel) -> ChannelStatus:
     return ChannelStatus(
         parents=[node.get_node_name(upstream.link.source) for upstream in upstreams],
         children=[node.get_node_name(downstream.link.target) for downstream in channel.get_granted_downstreams()],
-        viewer_count=channel.viewer_count,
+        viewer_count=channel.viewers.count,
         last_sequence=channel.buffer.last_sequence,
         delay_ms=channel.delay_ms,
-        backup_parent=None if channel.parents[1] == NO_NODE else node.get_node_name(channel.parents[1]),
+        backup_parent=None if channel.route.parents[1] == NO_NODE else node.get_node_name(channel.route.parents[1]),
     )
 
 

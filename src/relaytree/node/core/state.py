@@ -20,6 +20,7 @@ from relaytree.node.core.buffers.paced_queue import NO_PACING, PacedQueue, Pacin
 from relaytree.node.core.buffers.ranges import FrameRange
 from relaytree.node.core.buffers.replay_buffer import ReplayBuffer
 from relaytree.node.core.buffers.replay_queue import QueuedFrame
+from relaytree.node.core.channel_parts import CatchUpState, SlowdownState, StreamState, ViewerState
 from relaytree.node.core.links.bottleneck import BottleneckDetector
 from relaytree.node.core.links.capacity import CapacityEstimator
 from relaytree.node.core.links.clock_offset import ClockOffsetEstimator
@@ -49,7 +50,7 @@ from relaytree.node.core.wire import (
     Subscribe,
     encode_message,
 )
-from relaytree.node.interface import Buffer, ChannelListener, NodeCounters
+from relaytree.node.interface import Buffer, NodeCounters
 from relaytree.node.origin_clocks import OriginClocks
 from relaytree.node.timing import (
     AVOIDANCE_DURATION_S,
@@ -363,44 +364,17 @@ class SparePoll:
     min_spare_kbps: int = 0  # Of the narrowest one, without the tokens in its buckets.
 
 
-@dataclass(slots=True, eq=False)
-class Channel:
-    """A channel that the node originates, receives or requests."""
+@dataclass(slots=True)
+class RouteState:
+    """A channel's subscriptions to parents, and the search for one. Only `subscriptions.upstream` assigns it."""
 
-    index: int
-    is_origin: bool
-    buffer: ReplayBuffer
-    assembler: FragmentAssembler = field(default_factory=FragmentAssembler)
-    forwarded_fragment: tuple[PartialFrame, bytes] | None = None  # The latest of an incomplete live frame.
-    queues: list[list[Buffer]] = field(default_factory=list)  # The `queue` of each granted downstream.
-    listener: ChannelListener | None = None  # `watcher`, from its first `handle_grant` on.
-    watcher: ChannelListener | None = None
-    viewer_count: int = 0
-    child_viewer_count: int = 0  # The sum over `downstreams`.
-    has_publisher: bool = False
-    ended_sequence: int = 0
-    keepalive_watermark: int = 0  # The origin's watermark in the latest keepalive.
-    keepalive_time_ms: int = 0  # When the origin sent that keepalive, on this node's clock.
-    downstreams: dict[int, Downstream] = field(default_factory=dict)  # By target.
-    waiting_downstreams: dict[int, Downstream] = field(default_factory=dict)  # Those that are not granted.
     active: Upstream | None = None  # Granted.
     previous: Upstream | None = None  # Granted earlier; kept until its frames are contiguous with those of `active`.
     candidate: Upstream | None = None  # Requested.
     parents: tuple[int, int] = (NO_NODE, NO_NODE)  # Primary and backup, in the adopted epoch.
     last_parent: int = NO_NODE  # The source of the latest healthy upstream.
-    path_state: PathState = PathState.HEALTHY  # As last told to the children.
-    notified_delay_ms: float | None = 0.0
-    notified_excess_delay_ms: float = 0.0
     loss_time_s: float | None = None  # Set while a channel that the node received has no healthy upstream.
     failure_time_s: float = -math.inf  # The node or link that caused the latest outage still worked at this time.
-    missing_ranges: list[FrameRange] = field(default_factory=list)  # What viewers here or below wait for.
-    is_notice_due: bool = False  # The children do not know of the newest frame, because it was not sent live.
-    stale_times_us: range = range(0)  # The ingest times of the frames that count as stale until `stale_end_s`.
-    stale_end_s: float = 0.0
-    clocks: OriginClocks = field(default_factory=OriginClocks)
-    paced_sequences: range = range(0)  # The frames of the origin's latest catch-up.
-    has_takeover: bool = False  # The node's present catch-up includes a retained GOP.
-    own_pacing_state: PacingState = NO_PACING  # Of the frames that an origin sends, or of the latest lost upstream.
     request_kind: RequestKind = RequestKind.MOVE  # That of the requests which filled `tried_parents`.
     tried_parents: set[int] = field(default_factory=set)
     cut_off_parent: int = NO_NODE  # The last of them, if it answered that it has no path to the origin.
@@ -409,10 +383,6 @@ class Channel:
     move_parent: int = NO_NODE  # The parent and the time of the latest attempt to move.
     move_time_s: float = 0.0
     leave_time_s: float = -math.inf  # When it last began to leave a slow parent.
-    slow_path_time_s: float = -math.inf  # When it last learned that its present path is slow.
-    late_repair_time_s: float = -math.inf  # Its path then stays slow until the lost frames have ended its streams.
-    slowdown_start_s: float = -math.inf  # When the queue that makes its path slow began.
-    slowdown_deadline_s: float = math.inf  # Its streams end then if its path is still slow and they are not live.
     overload: Refusal | None = None  # An overload, here or upstream, has ended or refused it since it was last healthy.
     is_shed: bool = False  # An overload has removed its parent, and its viewers and children are not yet ended.
     # The former origin has served it until a failover's late adoption, so the new one's earlier frames are repetitions.
@@ -422,22 +392,83 @@ class Channel:
     refusal: Refusal | None = None  # Why the last request failed.
     is_blocked: bool = False  # Every parent was tried since the channel was last healthy.
     probe_failure_time_s: float = -math.inf  # When an overload last refused or ended a join.
-    watch_time_s: float = math.inf  # When `watcher` was set.
-    is_join_slow: bool = False  # `watcher` has waited for its first grant for `JOIN_REPORT_DELAY_S`, or will.
     is_detoured: bool = False
     # The plan's latest refusal that closed its subscriptions. Until the time, it is the cause of missing frames.
     displacement: Refusal | None = None
     displacement_end_s: float = -math.inf
+
+
+@dataclass(slots=True)
+class ChildState:
+    """The subscriptions of a channel's children, and what they have been told. Only its methods assign it."""
+
+    downstreams: dict[int, Downstream] = field(default_factory=dict)  # By target.
+    waiting_downstreams: dict[int, Downstream] = field(default_factory=dict)  # Those that are not granted.
+    queues: list[list[Buffer]] = field(default_factory=list)  # The `queue` of each granted downstream.
+    viewer_count: int = 0  # The sum over `downstreams`.
+    path_state: PathState = PathState.HEALTHY  # As last told to the children.
+    notified_delay_ms: float | None = 0.0
+    notified_excess_delay_ms: float = 0.0
+    is_notice_due: bool = False  # The children do not know of the newest frame, because it was not sent live.
+
+    def add_request(self, downstream: Downstream) -> None:
+        self.downstreams[downstream.link.target] = self.waiting_downstreams[downstream.link.target] = downstream
+
+    def record_grant(self, downstream: Downstream) -> None:
+        del self.waiting_downstreams[downstream.link.target]
+        self.queues.append(downstream.queue)
+
+    def remove_downstream(self, downstream: Downstream) -> None:
+        del self.downstreams[downstream.link.target]
+        self.set_viewer_count(downstream, 0)
+        if downstream.phase is Phase.GRANTED:
+            self.queues = [queue for queue in self.queues if queue is not downstream.queue]
+        else:
+            del self.waiting_downstreams[downstream.link.target]
+
+    def update_queues(self) -> None:
+        self.queues = [child.queue for child in self.downstreams.values() if child.phase is Phase.GRANTED]
+
+    def set_viewer_count(self, downstream: Downstream, viewer_count: int) -> None:
+        self.viewer_count += viewer_count - downstream.viewer_count
+        downstream.viewer_count = viewer_count
+
+    def require_notice(self) -> None:
+        self.is_notice_due = True
+
+    def clear_notified_delay(self) -> None:
+        self.notified_delay_ms = None
+
+    def record_notice(self, path_state: PathState, delay_ms: float, excess_delay_ms: float) -> None:
+        self.path_state, self.notified_delay_ms, self.notified_excess_delay_ms = path_state, delay_ms, excess_delay_ms
+        self.is_notice_due = False
+
+
+@dataclass(slots=True, eq=False)
+class Channel:
+    """A channel that the node originates, receives or requests. One module assigns each part, and each other field."""
+
+    index: int
+    is_origin: bool
+    buffer: ReplayBuffer
+    route: RouteState
+    children: ChildState = field(default_factory=ChildState)
+    viewers: ViewerState = field(default_factory=ViewerState)
+    stream: StreamState = field(default_factory=StreamState)
+    slowdown: SlowdownState = field(default_factory=SlowdownState)
+    catch_up: CatchUpState = field(default_factory=CatchUpState)
+    assembler: FragmentAssembler = field(default_factory=FragmentAssembler)
+    forwarded_fragment: tuple[PartialFrame, bytes] | None = None  # The latest of an incomplete live frame.
+    missing_ranges: list[FrameRange] = field(default_factory=list)  # What viewers here or below wait for.
+    stale_times_us: range = range(0)  # The ingest times of the frames that count as stale until `stale_end_s`.
+    stale_end_s: float = 0.0
+    clocks: OriginClocks = field(default_factory=OriginClocks)
+    paced_sequences: range = range(0)  # The frames of the origin's latest catch-up.
     revocation_time_s: float = math.inf  # When its subscriptions end, unless the plan or its path changes first.
-    notified_refusal: Refusal | None = None  # As last told to `watcher`.
 
     @property
     def watermark(self) -> int:
         return self.buffer.table.watermarks[self.buffer.slot]
-
-    @watermark.setter
-    def watermark(self, watermark: int) -> None:
-        self.buffer.table.watermarks[self.buffer.slot] = watermark
 
     @property
     def is_steady(self) -> bool:
@@ -446,33 +477,37 @@ class Channel:
 
     @property
     def is_healthy(self) -> bool:
-        return self.is_origin or (self.active is not None and self.active.is_healthy)
+        return self.is_origin or (self.route.active is not None and self.route.active.is_healthy)
 
     @property
     def admission_state(self) -> AdmissionState:
-        return AdmissionState.ADMITTED if self.active is None else self.active.admission_state
+        return AdmissionState.ADMITTED if self.route.active is None else self.route.active.admission_state
 
     @property
     def is_frozen(self) -> bool:
         """Whether the watermark must not follow that of `active`, because the node may have another parent."""
-        has_request = self.candidate is not None and self.candidate.is_subscribed
-        return self.active is None or self.previous is not None or has_request
+        has_request = self.route.candidate is not None and self.route.candidate.is_subscribed
+        return self.route.active is None or self.route.previous is not None or has_request
 
     @property
     def total_viewer_count(self) -> int:
-        return min(self.viewer_count + self.child_viewer_count, MAX_VIEWER_COUNT)
+        return min(self.viewers.count + self.children.viewer_count, MAX_VIEWER_COUNT)
 
     @property
     def delay_ms(self) -> float:
-        return 0.0 if self.active is None else self.active.delay_ms
+        return 0.0 if self.route.active is None else self.route.active.delay_ms
 
     @property
     def excess_delay_ms(self) -> float:
-        return 0.0 if self.active is None else self.active.excess_delay_ms + self.active.link.delay.excess_ms
+        return (
+            0.0
+            if self.route.active is None
+            else self.route.active.excess_delay_ms + self.route.active.link.delay.excess_ms
+        )
 
     @property
     def pacing_state(self) -> PacingState:
-        return self.own_pacing_state if self.active is None else self.active.pacing_state
+        return self.catch_up.own_pacing_state if self.route.active is None else self.route.active.pacing_state
 
     @property
     def is_behind_origin(self) -> bool:
@@ -480,16 +515,29 @@ class Channel:
         return self.pacing_state.lag_ms > 1000 * OVERLAP_DURATION_S / 2
 
     def is_path_slow(self, now_s: float) -> bool:
-        return now_s < self.slow_path_time_s + RECOVERY_BOUND_S
+        return now_s < self.slowdown.slow_path_time_s + RECOVERY_BOUND_S
+
+    def raise_watermark(self, watermark: int) -> None:
+        watermarks, slot = self.buffer.table.watermarks, self.buffer.slot
+        if watermark > watermarks[slot]:
+            watermarks[slot] = watermark
+
+    def reset_watermark(self, watermark: int) -> None:
+        """Only for a new channel, and at an origin. A relay with a lower watermark could close a loop."""
+        self.buffer.table.watermarks[self.buffer.slot] = watermark
 
     def leave_hot_path(self) -> None:
         self.buffer.table.steady_sources[self.buffer.slot] = NO_NODE
 
     def get_upstreams(self) -> list[Upstream]:
-        return [upstream for upstream in (self.active, self.previous, self.candidate) if upstream is not None]
+        return [
+            upstream
+            for upstream in (self.route.active, self.route.previous, self.route.candidate)
+            if upstream is not None
+        ]
 
     def get_granted_downstreams(self) -> list[Downstream]:
-        return [downstream for downstream in self.downstreams.values() if downstream.phase is Phase.GRANTED]
+        return [downstream for downstream in self.children.downstreams.values() if downstream.phase is Phase.GRANTED]
 
 
 class NodeState:
@@ -528,8 +576,12 @@ class NodeState:
         if channel is None:
             is_origin = self.plan.directory.nodes[self.plan.index].role == "origin"
             buffer = ReplayBuffer(self.channel_table, index)
-            channel = self.channels[index] = Channel(index, is_origin, buffer, parents=self.plan.get_parents(index))
-            channel.watermark = self.plan.get_assignment(index).epoch << EPOCH_SHIFT  # No former origin exceeds it.
+            channel = self.channels[index] = Channel(
+                index, is_origin, buffer, RouteState(parents=self.plan.get_parents(index))
+            )
+            channel.reset_watermark(
+                self.plan.get_assignment(index).epoch << EPOCH_SHIFT
+            )  # No former origin exceeds it.
             self.mark_changed(channel)
         return channel
 
@@ -564,16 +616,16 @@ class NodeState:
 
     def note_slow_path(self, channel: Channel, start_s: float | None = None) -> None:
         """Tell all descendants. They end the streams that lose frames, because one gap would follow another."""
+        slowdown = channel.slowdown
         now_s = self.clock()
-        if start_s is not None and channel.slowdown_deadline_s == math.inf and not channel.is_path_slow(now_s):
-            channel.slowdown_start_s = start_s
+        if start_s is not None and slowdown.deadline_s == math.inf and not channel.is_path_slow(now_s):
             # A queue that grows slowly is noticed late, and an epoch must still have time to route around it.
-            channel.slowdown_deadline_s = max(start_s + STALL_TIMEOUT_S, now_s + REROUTING_DURATION_S)
+            slowdown.start_deadline(start_s, max(start_s + STALL_TIMEOUT_S, now_s + REROUTING_DURATION_S))
             self.mark_changed(channel)
-        if now_s > channel.slow_path_time_s + OVERLAP_DURATION_S:
-            channel.slow_path_time_s = now_s
-            if channel.queues:
-                channel.is_notice_due = True
+        if now_s > slowdown.slow_path_time_s + OVERLAP_DURATION_S:
+            slowdown.record_slow_path(now_s)
+            if channel.children.queues:
+                channel.children.require_notice()
                 self.mark_changed(channel)
 
     def create_heartbeat(self, link: OutgoingLink, ping_time_ms: int | None = None) -> bytes:
@@ -600,9 +652,9 @@ class NodeState:
         link.shaper.queue.append(encode_message(message))
 
     def send_to_children(self, channel: Channel, message: ParentMessage) -> None:
-        if channel.queues:
+        if channel.children.queues:
             data = encode_message(message)
-            for queue in channel.queues:
+            for queue in channel.children.queues:
                 queue.append(data)
 
     def record_subscription_event(self, event: str, channel: int, parent: int, child: int, identifier: int) -> None:

@@ -218,8 +218,8 @@ class PathNotice(Message, tag=10):
     keyframe_sequence: Counter | None = None  # The child has missed it if the path has just recovered.
     is_slow: bool = False  # A node of the path keeps stalling, or a link lags.
     excess_delay_ms: Delay = 0.0  # Measured above the prediction, from the origin to the parent.
-    slowdown_age_ms: ShortDuration | None = None  # Since `Channel.slowdown_start_s`.
-    failure_age_ms: ShortDuration | None = None  # Since `Channel.failure_time_s`.
+    slowdown_age_ms: ShortDuration | None = None  # Since `SlowdownState.start_s`.
+    failure_age_ms: ShortDuration | None = None  # Since `RouteState.failure_time_s`.
 
 
 class ReplayLimit(Message, tag=11):

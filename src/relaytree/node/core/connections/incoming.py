@@ -224,7 +224,7 @@ class IncomingLinkManager:
         for upstream in link.upstreams.values():
             node.mark_changed(upstream.channel)
         for channel in node.channels.values():
-            if link.source in channel.parents:
+            if link.source in channel.route.parents:
                 if channel.is_healthy:
                     node.mark_changed(channel)
                 else:
@@ -270,7 +270,7 @@ class IncomingLinkManager:
             link.lag.record_own_stall(stall_s, now_s)
             if stall_s > PARENT_TIMEOUT_S and link.upstreams:  # What waits in the socket is stale.
                 for upstream in link.upstreams.values():
-                    upstream.channel.loss_time_s = now_s - stall_s
+                    self._upstreams.record_loss(upstream.channel, now_s - stall_s)
                 self._disconnect_source(link)
                 self._connect_link(link)
 

@@ -8,7 +8,7 @@ from relaytree.node.core.wire import ClockNotice
 
 def adopt_parent_offsets(node: NodeState, upstream: Upstream) -> None:
     """Call this after a change of `upstream.clock_offsets_ms`, or of the offset of its link."""
-    if upstream is upstream.channel.active:
+    if upstream is upstream.channel.route.active:
         link_offset_ms = upstream.link.clock.offset_ms
         offsets_ms = {sequence: offset + link_offset_ms for sequence, offset in upstream.clock_offsets_ms.items()}
         record_offsets(node, upstream.channel, offsets_ms)

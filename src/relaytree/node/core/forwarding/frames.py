@@ -90,7 +90,7 @@ def _queue_run(receivers: Receivers, data: Buffer, offset: int, end: int) -> Non
 def receive_watermark(upstream: Upstream, watermark: int) -> None:
     upstream.watermark = max(upstream.watermark, watermark)
     if not upstream.channel.is_frozen:
-        upstream.channel.watermark = max(upstream.channel.watermark, watermark)
+        upstream.channel.raise_watermark(watermark)
 
 
 def receive_fragment(node: NodeState, upstream: Upstream, fragment: bytes) -> None:
@@ -111,7 +111,7 @@ def receive_fragment(node: NodeState, upstream: Upstream, fragment: bytes) -> No
 
 def forward_fragment(channel: Channel, partial: PartialFrame, fragment: bytes) -> None:
     channel.forwarded_fragment = partial, fragment
-    for downstream in channel.downstreams.values():
+    for downstream in channel.children.downstreams.values():
         if downstream in partial.receivers:
             downstream.queue.append(fragment)
 
@@ -172,14 +172,14 @@ def forward_live_frame(channel: Channel, sequence: int, frame: Buffer, partial: 
     if partial is not None:
         channel.forwarded_fragment = None
     if partial is None or not partial.receivers:
-        for queue in channel.queues:
+        for queue in channel.children.queues:
             queue.append(frame)
     else:
         last_fragment = encode_fragment(MessageKind.LIVE_FRAGMENT, frame, partial.forwarded_size, len(frame))
         for downstream in channel.get_granted_downstreams():
             downstream.queue.append(last_fragment if downstream in partial.receivers else frame)
-    if channel.listener is not None:
-        channel.listener.handle_frame(sequence, frame)
+    if channel.viewers.listener is not None:
+        channel.viewers.listener.handle_frame(sequence, frame)
 
 
 def withhold_frame(node: NodeState, channel: Channel, sequence: int, frame: Buffer) -> None:
@@ -187,16 +187,16 @@ def withhold_frame(node: NodeState, channel: Channel, sequence: int, frame: Buff
     for downstream in channel.get_granted_downstreams():
         replays.withhold_frame(node, downstream, sequence, frame)
     if sequence == channel.buffer.last_sequence:
-        channel.is_notice_due = True
+        channel.children.require_notice()
         node.mark_changed(channel)
-    if channel.listener is not None:
-        channel.listener.handle_frame(sequence, frame)
+    if channel.viewers.listener is not None:
+        channel.viewers.listener.handle_frame(sequence, frame)
 
 
 def create_keepalive(channel: Channel) -> Keepalive:
-    stream_state = channel.buffer.last_sequence, channel.has_publisher, channel.ended_sequence
-    keepalive = Keepalive(channel.index, channel.watermark, channel.keepalive_watermark, *stream_state)
-    keepalive.send_time_ms = channel.keepalive_time_ms
+    stream_state = channel.buffer.last_sequence, channel.stream.has_publisher, channel.stream.ended_sequence
+    keepalive = Keepalive(channel.index, channel.watermark, channel.stream.keepalive_watermark, *stream_state)
+    keepalive.send_time_ms = channel.stream.keepalive_time_ms
     return keepalive
 
 
@@ -205,11 +205,10 @@ def receive_channel_state(upstream: Upstream, state: Keepalive) -> bool:
     channel = upstream.channel
     receive_watermark(upstream, state.watermark)
     channel.buffer.note_sequence(state.last_sequence)
-    if state.origin_watermark <= channel.keepalive_watermark:
+    if state.origin_watermark <= channel.stream.keepalive_watermark:
         return False
-    channel.keepalive_watermark, channel.has_publisher = state.origin_watermark, state.has_publisher
-    channel.ended_sequence = state.ended_sequence
-    channel.keepalive_time_ms = state.send_time_ms + upstream.link.clock.offset_ms
+    channel.stream.set_publisher_state(state.has_publisher, state.ended_sequence)
+    channel.stream.record_keepalive(state.origin_watermark, state.send_time_ms + upstream.link.clock.offset_ms)
     return True
 
 
@@ -222,7 +221,7 @@ def receive_keepalive(node: NodeState, upstream: Upstream, keepalive: Keepalive)
         _receive_pacing_notice(node, upstream, state, keepalive.kind is KeepaliveKind.IDLE)
     elif receive_channel_state(upstream, keepalive):
         keepalive = msgspec.structs.replace(keepalive, watermark=channel.watermark)
-        keepalive.send_time_ms = channel.keepalive_time_ms
+        keepalive.send_time_ms = channel.stream.keepalive_time_ms
         if channel.pacing_state.is_delayed:  # The origin's request may have waited in a queue.
             keepalive.requested_kbps = channel.pacing_state.requested_kbps
             if keepalive.kind is KeepaliveKind.STALL:
@@ -232,25 +231,29 @@ def receive_keepalive(node: NodeState, upstream: Upstream, keepalive: Keepalive)
 
 def _receive_pacing_notice(node: NodeState, upstream: Upstream, state: PacingState, is_idle: bool) -> None:
     channel = upstream.channel
+    viewers = channel.viewers
     paced_subscriptions.collect_messages(channel, node.clock())
     was_behind_origin, upstream.pacing_state = channel.is_behind_origin, state
     if channel.is_behind_origin != was_behind_origin:
         node.mark_changed(channel)
-    if upstream is channel.active:
+    if upstream is channel.route.active:
         spare_rates.record_poll(node, channel, state.requested_kbps, KeepaliveKind.CATCH_UP)
-        if channel.listener is not None:
-            channel.listener.set_pacing_wait(state.wait_ms)
+        if viewers.listener is not None:
+            viewers.listener.set_pacing_wait(state.wait_ms)
             if is_idle:
-                channel.listener.handle_keepalive(channel.buffer.last_sequence, channel.has_publisher, node.clock())
+                viewers.listener.handle_keepalive(
+                    channel.buffer.last_sequence, channel.stream.has_publisher, node.clock()
+                )
 
 
 def forward_keepalive(node: NodeState, channel: Channel, keepalive: Keepalive) -> None:
+    viewers = channel.viewers
     node.send_to_children(channel, keepalive)
     spare_rates.record_poll(node, channel, keepalive.requested_kbps, keepalive.kind)
     paced_subscriptions.record_takeover(node, channel, keepalive.kind is KeepaliveKind.TAKEOVER)
-    if channel.listener is not None and keepalive.is_failover_overdue:
-        channel.listener.handle_overdue_failover()
-    elif channel.listener is not None and keepalive.kind is KeepaliveKind.IDLE:
-        channel.listener.handle_keepalive(
+    if viewers.listener is not None and keepalive.is_failover_overdue:
+        viewers.listener.handle_overdue_failover()
+    elif viewers.listener is not None and keepalive.kind is KeepaliveKind.IDLE:
+        viewers.listener.handle_keepalive(
             keepalive.last_sequence, keepalive.has_publisher, keepalive.send_time_ms / 1000
         )

@@ -31,7 +31,8 @@ def release_messages(node: NodeState, link: OutgoingLink, now_s: float) -> float
             messages.clear()  # No planner has raised the limit, and the streams below have ended.
             node.note_slow_path(channel)
         elif messages and channel.watermark > overdraft.notified_watermark:
-            overdraft.notified_watermark, channel.is_notice_due = channel.watermark, True
+            overdraft.notified_watermark = channel.watermark
+            channel.children.require_notice()
             node.mark_changed(channel)
     shaper.burst_end_s = max(shaper.burst_end_s, now_s + RECOVERY_BOUND_S)  # No fault has caused this backlog.
     return MAX_TOKEN_WAIT_S if any(overdraft.messages for overdraft in link.overdrafts.values()) else math.inf

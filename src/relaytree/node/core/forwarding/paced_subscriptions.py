@@ -59,15 +59,15 @@ def start_pacing(
 
 def collect_messages(channel: Channel, now_s: float) -> None:
     """Must precede a change of `channel.pacing_state`, which does not apply to the earlier messages."""
-    for downstream in channel.downstreams.values():
+    for downstream in channel.children.downstreams.values():
         if downstream.paced_queue is not None:
             downstream.paced_queue.collect_messages(channel.pacing_state.wait_ms, now_s)
 
 
 def record_takeover(node: NodeState, channel: Channel, is_takeover: bool) -> None:
-    """Call this after each poll. `channel.has_takeover` lasts until the node has caught up."""
-    channel.has_takeover = is_takeover or (channel.has_takeover and _is_catching_up(node, channel))
-    for downstream in channel.downstreams.values() if is_takeover else ():
+    """Call this after each poll. `has_takeover` lasts until the node has caught up."""
+    channel.catch_up.set_takeover(is_takeover or (channel.catch_up.has_takeover and _is_catching_up(node, channel)))
+    for downstream in channel.children.downstreams.values() if is_takeover else ():
         if downstream.paced_queue is not None:
             downstream.paced_queue.has_takeover = True
 
@@ -197,6 +197,7 @@ def _abandon_backlog(node: NodeState, downstream: Downstream, queue: PacedQueue,
     """The path is announced as slow, so the streams below get `end` instead of a gap."""
     channel = downstream.channel
     queue.clear_messages()
-    downstream.slow_path_end_s, channel.is_notice_due = now_s + RECOVERY_BOUND_S, True
+    downstream.slow_path_end_s = now_s + RECOVERY_BOUND_S
+    channel.children.require_notice()
     node.mark_changed(channel)
     node.send_to_child(downstream.link, ReplayLimit(channel.index, channel.buffer.last_sequence + 1))

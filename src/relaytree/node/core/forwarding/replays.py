@@ -95,9 +95,9 @@ def receive_replay_limit(node: NodeState, channel: Channel, message: ReplayLimit
         forward_replay_limit(node, channel)
         node.mark_changed(channel)
         return
-    assert channel.active is not None
+    assert channel.route.active is not None
     for sequence, time_us in message.ingest_times_us.items():
-        channel.buffer.announced_times_us[sequence] = time_us + 1000 * channel.active.link.clock.offset_ms
+        channel.buffer.announced_times_us[sequence] = time_us + 1000 * channel.route.active.link.clock.offset_ms
     for downstream in channel.get_granted_downstreams():
         announce_origin_times(node, downstream, collect_resume_starts(downstream) & message.ingest_times_us.keys())
 
@@ -107,12 +107,12 @@ def forward_replay_limit(node: NodeState, channel: Channel) -> None:
     for downstream in channel.get_granted_downstreams():
         if downstream.awaited_frames:
             serve_requests(node, downstream)
-    if channel.listener is not None:
-        channel.listener.handle_replay_limit()
+    if channel.viewers.listener is not None:
+        channel.viewers.listener.handle_replay_limit()
 
 
 def update_queues(node: NodeState, channel: Channel) -> None:
-    channel.queues = [downstream.queue for downstream in channel.get_granted_downstreams()]
+    channel.children.update_queues()
     node.mark_changed(channel)
 
 

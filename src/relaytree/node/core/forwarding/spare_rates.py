@@ -73,7 +73,7 @@ def answer_polls(node: NodeState, now_s: float) -> None:
             continue
         # A child that does not answer in time has failed, and must not delay the viewers of the others.
         unreported_kbps = 0 if now_s < poll.start_s + PARENT_TIMEOUT_S else MAX_RATE_KBPS
-        paths_kbps = [MAX_RATE_KBPS] if channel.viewer_count else []
+        paths_kbps = [MAX_RATE_KBPS] if channel.viewers.count else []
         poll.min_spare_kbps = MAX_RATE_KBPS
         for downstream in channel.get_granted_downstreams():
             if (link := downstream.link) not in links_kbps:

@@ -19,7 +19,12 @@ def expect_stale_frames(node: NodeState, link: IncomingLink, silence_s: float) -
     for upstream in link.upstreams.values():
         channel = upstream.channel
         frame = channel.buffer.get(channel.buffer.last_sequence)
-        if frame is not None and channel.queues and upstream is channel.active and channel.previous is None:
+        if (
+            frame is not None
+            and channel.children.queues
+            and upstream is channel.route.active
+            and channel.route.previous is None
+        ):
             first_time_us = channel.clocks.read_ingest_time_us(frame)
             channel.stale_times_us = range(first_time_us, first_time_us + int((silence_s - MAX_LIVE_LATENESS_S) * 1e6))
             channel.stale_end_s = node.clock() + RESPONSE_MARGIN_S  # Later frames are no burst.

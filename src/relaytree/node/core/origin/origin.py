@@ -83,7 +83,7 @@ class _Stream:
 
 
 def _is_awaiting_child(stream: _Stream, now_s: float) -> bool:
-    return now_s < stream.first_child_deadline_s and not stream.channel.queues
+    return now_s < stream.first_child_deadline_s and not stream.channel.children.queues
 
 
 def _is_takeover_recent(stream: _Stream, now_s: float) -> bool:
@@ -115,9 +115,14 @@ def _expect_burst(stream: _Stream, stall_s: float, resume_time_s: float) -> None
         stream.backdating_end_s = resume_time_s + BACKDATING_DURATION_S
 
 
+def _reset_watermarks(channel: Channel, watermark: int) -> None:
+    channel.reset_watermark(watermark)
+    channel.stream.record_keepalive(watermark, channel.stream.keepalive_time_ms)
+
+
 def _set_pacing_wait(channel: Channel, wait_s: float, now_s: float) -> None:
     paced_subscriptions.collect_messages(channel, now_s)
-    channel.own_pacing_state = PacingState(int(1000 * wait_s))
+    channel.catch_up.set_pacing_state(PacingState(int(1000 * wait_s)))
 
 
 def _encode_next_frame(node: NodeState, stream: _Stream, frame: WaitingFrame, watermark: int) -> bytes:
@@ -187,12 +192,12 @@ class Origin:
         self._node.plan.leave_former_tree(index)
         stream.assignment_epoch, stream.first_child_deadline_s = None, -math.inf
         self._release_frames(stream, self._node.clock())
-        stream.channel.watermark = stream.channel.keepalive_watermark = end_watermark
+        _reset_watermarks(stream.channel, end_watermark)
         self.send_end_mark(stream.channel)
         return stream.channel.buffer.last_sequence
 
     def send_end_mark(self, channel: Channel) -> None:
-        channel.keepalive_time_ms = round(1000 * self._node.clock())
+        channel.stream.record_keepalive(channel.stream.keepalive_watermark, round(1000 * self._node.clock()))
         frames.forward_keepalive(self._node, channel, frames.create_keepalive(channel))
 
     def discard_indexes(self, stale: StaleIndexes) -> None:
@@ -223,7 +228,7 @@ class Origin:
         plan = self._node.plan
         waiting_channels = {index for index, stream in self._paced_streams.items() if stream.pacer.frames}
         report.published_channels = sorted(self.flowing_channels | waiting_channels)
-        connected_channels = {index for index, stream in self._streams.items() if stream.channel.has_publisher}
+        connected_channels = {index for index, stream in self._streams.items() if stream.channel.stream.has_publisher}
         report.stalled_channels = tuple(sorted(connected_channels.difference(report.published_channels)))
         for index, measured in self._descriptors.items():
             descriptor = Descriptor(measured.mean_kbps, measured.burst_kbit, measured.deviation_kbps)
@@ -244,8 +249,8 @@ class Origin:
         stream = self._get_stream(index)
         channel, waiting_count = stream.channel, len(stream.pacer.frames)
         stream.is_end_pending = waiting_count > 0 and not has_publisher
-        channel.has_publisher = has_publisher or stream.is_end_pending
-        channel.ended_sequence = channel.buffer.last_sequence + waiting_count
+        ended_sequence = channel.buffer.last_sequence + waiting_count
+        channel.stream.set_publisher_state(has_publisher or stream.is_end_pending, ended_sequence)
         self.send_keepalive(channel)
 
     def publish_frame(
@@ -258,7 +263,7 @@ class Origin:
             return refusal
         if not self._advance_watermark(channel):
             return Refusal("unreachable", f"the sequence numbers of epoch {self._node.plan.epoch} are exhausted")
-        if channel.waiting_downstreams:  # They wait for a higher watermark.
+        if channel.children.waiting_downstreams:  # They wait for a higher watermark.
             self._node.mark_changed(channel)
         sequence = channel.buffer.last_sequence + len(pacer.frames) + 1
         wait_s = _estimate_socket_wait_s(stream, frame.source, now_s)
@@ -279,7 +284,7 @@ class Origin:
             self._number_frame(stream, frame, is_live=False)
             return sequence
         stream.stale_end_s = 0.0  # Streams may start on this frame, so no later frame may be stale.
-        is_unused = not (channel.queues or pacer.frames)
+        is_unused = not (channel.children.queues or pacer.frames)
         if not _is_awaiting_child(stream, now_s) and (is_unused or pacer.admit_frame(size, now_s)):
             self._number_frame(stream, frame, is_live=True)
         else:
@@ -342,7 +347,7 @@ class Origin:
         while pacer.frames and not _is_awaiting_child(stream, now_s):
             # A frame that is partly sent is completed before a switchover, or the next origin would reuse its number.
             frame = pacer.frames[0]
-            size = pacer.consume_tokens() if can_publish and channel.queues else frame.unsent_size
+            size = pacer.consume_tokens() if can_publish and channel.children.queues else frame.unsent_size
             if not size:
                 return
             _set_pacing_wait(channel, now_s - frame.arrival_time_s, now_s)
@@ -381,7 +386,7 @@ class Origin:
         for stream in self._streams.values():
             if stream.source.stall_time_s <= now_s or stream.stall_request_kbps:
                 self._update_stall_request(stream, now_s)
-            if stream.keepalive_time_s <= now_s and stream.channel.queues:
+            if stream.keepalive_time_s <= now_s and stream.channel.children.queues:
                 self.send_keepalive(stream.channel)
 
     def _update_stall_request(self, stream: _Stream, now_s: float) -> None:
@@ -403,7 +408,7 @@ class Origin:
         channel = stream.channel
         return (
             0 <= now_s - stream.source.stall_time_s < REPLAY_DURATION_S
-            and channel.has_publisher
+            and channel.stream.has_publisher
             and not stream.is_end_pending
             and self._node.plan.can_publish(channel.index)
             and not self.has_standby_publisher(channel.index)
@@ -414,7 +419,7 @@ class Origin:
         if is_idle and now_s < stream.backdating_end_s:  # Older frames may wait in the publisher's socket.
             self._node.channel_deadlines_s[channel] = stream.backdating_end_s
         elif self._is_assigned(channel.index) and self._advance_watermark(channel):
-            channel.keepalive_watermark, channel.keepalive_time_ms = channel.watermark, int(1000 * now_s)
+            channel.stream.record_keepalive(channel.watermark, int(1000 * now_s))
             keepalive, deadline_s = frames.create_keepalive(channel), self._compute_failover_deadline_s(stream)
             is_overdue = is_idle and now_s >= deadline_s
             if is_idle:
@@ -451,7 +456,7 @@ class Origin:
         max_epoch = plan.get_planned_assignment(channel.index).epoch - 1 if is_switching else plan.epoch or 0
         if (channel.watermark + 1) >> EPOCH_SHIFT > max_epoch:
             return False
-        channel.watermark += 1
+        channel.raise_watermark(channel.watermark + 1)
         return True
 
     def _is_assigned(self, index: int) -> bool:
@@ -472,7 +477,7 @@ class Origin:
         stream.assignment_epoch = assignment.epoch
         # A channel that is added again after a loss of epochs must not repeat its earlier numbers.
         first_epoch = max(start.epoch, assignment.epoch, plan.channel_epochs.get(channel.index, 0))
-        channel.watermark = channel.keepalive_watermark = first_epoch << EPOCH_SHIFT
+        _reset_watermarks(channel, first_epoch << EPOCH_SHIFT)
         self._node.mark_changed(channel)
         if is_resumed:
             return
@@ -481,7 +486,7 @@ class Origin:
             stream.first_child_deadline_s = self._node.clock() + FIRST_CHILD_TIMEOUT_S
         is_continued = assignment.last_sequence and start.epoch < assignment.epoch
         channel.buffer.abandon_frames_before(assignment.last_sequence + 1 if is_continued else channel.watermark)
-        channel.ended_sequence = channel.buffer.last_sequence
+        channel.stream.set_publisher_state(channel.stream.has_publisher, channel.buffer.last_sequence)
 
     def _get_stream(self, index: int) -> _Stream:
         if index not in self._streams:

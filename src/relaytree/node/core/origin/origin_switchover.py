@@ -35,7 +35,8 @@ STOP_TIMEOUT_S = 5 * RECOVERY_BOUND_S
 
 def has_former_tree_ended(node: NodeState, channel: Channel, now_s: float) -> bool:
     """Return whether an edge that has a `FormerTree` for `channel` can expect no further frame from it."""
-    assignment, upstreams = node.plan.get_planned_assignment(channel.index), (channel.active, channel.previous)
+    route = channel.route
+    assignment, upstreams = node.plan.get_planned_assignment(channel.index), (route.active, route.previous)
     is_urgent = assignment.switchover is not None and assignment.switchover.is_urgent
     if is_urgent and channel.is_path_slow(now_s):
         return True
@@ -43,7 +44,9 @@ def has_former_tree_ended(node: NodeState, channel: Channel, now_s: float) -> bo
         missing_frames.update_ranges(channel, now_s)
         return has_end_mark(node, channel) and not missing_frames.is_frame_missing(channel, OPEN_END)
     end_watermark = assignment.epoch << EPOCH_SHIFT
-    has_switched_child = any(child.watermark >= end_watermark for child in channel.waiting_downstreams.values())
+    has_switched_child = any(
+        child.watermark >= end_watermark for child in channel.children.waiting_downstreams.values()
+    )
     return assignment.switchover is None or is_urgent or has_switched_child or has_end_mark(node, channel)
 
 
@@ -76,7 +79,9 @@ class OriginSwitchovers:
             assignment = plan.get_planned_assignment(index)
             if (switchover := assignment.switchover) and plan.index in (assignment.node, switchover.predecessor):
                 if progress is None or progress.epoch != assignment.epoch:
-                    has_children = index in self._node.channels and bool(self._node.channels[index].downstreams)
+                    has_children = index in self._node.channels and bool(
+                        self._node.channels[index].children.downstreams
+                    )
                     progress = _Progress(assignment.epoch, switchover, now_s, has_children)
                     self._node.report_callback()
                 elif progress.switchover != switchover:
@@ -100,7 +105,7 @@ class OriginSwitchovers:
         has_just_stopped = now_s < self._stop_time_s + PARENT_TIMEOUT_S  # The final sequence number may be in flight.
 
         def may_have_successor(index: int) -> bool:
-            is_watched = index in self._node.channels and bool(self._node.channels[index].queues)
+            is_watched = index in self._node.channels and bool(self._node.channels[index].children.queues)
             has_backup = plan.directory.channels[index].backup_origin is not None
             is_publisher_expected = is_watched and has_backup and now_s < signal_time_s + STANDBY_PUBLISHER_TIMEOUT_S
             return is_publisher_expected or self._origin.has_standby_publisher(index)
@@ -150,7 +155,9 @@ class OriginSwitchovers:
         """Return the channels that this origin has stopped, and whose children have not all left."""
         plan, channels = self._node.plan, self._node.channels.values()
         return [
-            channel for channel in channels if channel.queues and plan.get_assignment(channel.index).node != plan.index
+            channel
+            for channel in channels
+            if channel.children.queues and plan.get_assignment(channel.index).node != plan.index
         ]
 
     def _is_stop_due(self, index: int, progress: _Progress, now_s: float) -> bool:
@@ -185,7 +192,9 @@ class OriginSwitchovers:
     def is_repair_waiting(self, index: int) -> bool:
         """Return whether a fault has broken the former tree of an awaited channel."""
         channel = self._node.channels.get(index)
-        return channel is not None and any(child.kind is RequestKind.REPAIR for child in channel.downstreams.values())
+        return channel is not None and any(
+            child.kind is RequestKind.REPAIR for child in channel.children.downstreams.values()
+        )
 
     def find_lead_s(self, index: int) -> float | None:
         """Return `Switchover.lead_ms` of an awaited channel, or None until its new tree is reserved and connected."""

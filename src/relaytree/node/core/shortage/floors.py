@@ -56,7 +56,7 @@ class FloorMonitor:
         newest_times_us = {
             channel: channel.clocks.read_ingest_time_us(frame)
             for channel in node.channels.values()
-            if channel.downstreams and (frame := channel.buffer.get(channel.buffer.last_sequence)) is not None
+            if channel.children.downstreams and (frame := channel.buffer.get(channel.buffer.last_sequence)) is not None
         }
         self._min_measurement_time_s = now_s + len(newest_times_us) * MIN_INTERVAL_PER_CHANNEL_S
         end_time_us, bins, variances = max(newest_times_us.values(), default=0), {}, {}

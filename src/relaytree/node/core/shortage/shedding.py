@@ -88,10 +88,9 @@ class LoadShedder:
                 channel = upstream.channel
                 if (refusal := check_shared_trunk(self._node, channel, upstream.link, min_time_s)) is None:
                     continue
-                if upstream is channel.candidate:
-                    channel.overload = refusal
-                    self._upstreams.fail_upstream(upstream, refusal)
-                elif upstream is channel.active and _is_new(upstream, now_s):
+                if upstream is channel.route.candidate:
+                    self._upstreams.fail_overloaded_upstream(upstream, refusal)
+                elif upstream is channel.route.active and _is_new(upstream, now_s):
                     self._shed_channel(upstream, refusal)
 
     def _report_queue(self, link: IncomingLink, now_s: float) -> None:
@@ -152,7 +151,7 @@ class LoadShedder:
             if link.lag_report is not None and now_s < link.lag_report_time_s + MIN_QUEUE_DURATION_S
         }
         load_kbps = sum(link.load[0] for link in links)
-        children = (child for channel in node.probing_channels for child in channel.downstreams.values())
+        children = (child for channel in node.probing_channels for child in channel.children.downstreams.values())
         probes = [child for child in children if child.own_admission_state]
         # The shortage of a single link is that of the egress only if a probe on another link can have caused it.
         involved_links = {link for link in reports if reports[link].excess_kbps} | {probe.link for probe in probes}
@@ -184,7 +183,7 @@ class LoadShedder:
             if self._trunks.is_first_move(link, now_s) and not capacity.has_collapsed:
                 excess_kbps = capacity.compute_excess_kbps()
             for upstream in self._sort_upstreams([link], now_s):
-                has_failed = not is_late and now_s < upstream.channel.leave_time_s + RECOVERY_BOUND_S
+                has_failed = not is_late and now_s < upstream.channel.route.leave_time_s + RECOVERY_BOUND_S
                 if excess_kbps > 0 and (has_failed or self._leave_parent(upstream, now_s)):
                     excess_kbps -= upstream.rate_kbps
 
@@ -231,11 +230,11 @@ class LoadShedder:
     def _leave_parent(self, upstream: Upstream, now_s: float) -> bool:
         """Start a repair, and keep `upstream` until it succeeds. Return False if that would only move the overload."""
         node, channel = self._node, upstream.channel
-        if upstream.is_leaving or now_s < channel.leave_time_s + OVERLAP_DURATION_S:
+        if upstream.is_leaving or now_s < channel.route.leave_time_s + OVERLAP_DURATION_S:
             return False
         if not has_unimpaired_alternative(node, channel, upstream.link.source, now_s):
             return False
-        upstream.is_leaving, channel.leave_time_s = True, now_s
+        self._upstreams.start_leaving(upstream, now_s)
         self._trunks.record_move(upstream, now_s)
         upstream.link.capacity.load_kbps -= upstream.rate_kbps
         node.avoid_link(upstream.link, AVOIDANCE_DURATION_S)
@@ -291,7 +290,7 @@ class LoadShedder:
 
         upstreams = (each for link in links for each in link.upstreams.values())
         return sorted(
-            (each for each in upstreams if each is each.channel.active and not _is_replaced(each, now_s)),
+            (each for each in upstreams if each is each.channel.route.active and not _is_replaced(each, now_s)),
             key=compute_rank,
         )
 
@@ -318,9 +317,10 @@ def _has_lost_limit(link: IncomingLink, now_s: float) -> bool:
 def _is_replaced(upstream: Upstream, now_s: float) -> bool:
     """Return whether another subscription carries the channel in place of `upstream`, or is about to."""
     channel = upstream.channel
+    route = channel.route
     if upstream.phase is Phase.READY:
         return True
-    return upstream is channel.previous or (upstream.is_leaving and now_s < channel.leave_time_s + OVERLAP_DURATION_S)
+    return upstream is route.previous or (upstream.is_leaving and now_s < route.leave_time_s + OVERLAP_DURATION_S)
 
 
 def _select_upstreams(upstreams: list[Upstream], excess_kbps: float) -> list[Upstream]:

@@ -36,13 +36,14 @@ def check_admission(
     node: NodeState, channel: Channel, link: IncomingLink, kind: RequestKind, now_s: float
 ) -> Refusal | None:
     """Return why `channel` may not be added to the load of `link` now, or None."""
+    route = channel.route
     rate_kbps = node.plan.get_descriptor(channel.index).mean_kbps
     if (refusal := check_shared_trunk(node, channel, link, now_s - RECOVERY_BOUND_S)) is not None:
         return refusal
     if kind is RequestKind.REPAIR:  # Running streams cannot wait for a probe.
-        is_detour = link.source != channel.parents[0] and not (channel.active and channel.active.is_leaving)
+        is_detour = link.source != route.parents[0] and not (route.active and route.active.is_leaving)
         if is_detour and node.overload.has_several_shortages(now_s):
-            return channel.overload or Refusal("capacity", f"2 or more paths of {node.plan.name} are full")
+            return route.overload or Refusal("capacity", f"2 or more paths of {node.plan.name} are full")
         return check_replay(node, channel, link, rate_kbps, now_s)
     if kind is RequestKind.MOVE and (channel.admission_state or _would_disturb_probe(node, link, rate_kbps, now_s)):
         return describe_probe(node)
@@ -95,9 +96,9 @@ def check_replay(
 
     A short queue counts only against a channel that an overload has interrupted.
     """
-    overload, was_shed = node.overload, now_s < channel.slow_path_time_s + REPLAY_DURATION_S
+    overload, was_shed = node.overload, now_s < channel.slowdown.slow_path_time_s + REPLAY_DURATION_S
     is_resume = was_shed and channel.is_healthy
-    is_link_short = link.is_slow(now_s) or link.capacity.is_overloaded or channel.is_shed
+    is_link_short = link.is_slow(now_s) or link.capacity.is_overloaded or channel.route.is_shed
     is_ingress_short = overload.is_ingress_limited(now_s) or (was_shed and overload.has_several_shortages(now_s))
     for estimator, is_short in ((link.capacity, is_link_short), (overload.ingress, is_ingress_short)):
         if (is_short or is_resume) and estimator.is_full(extra_kbps, now_s):
@@ -137,7 +138,7 @@ def _is_doubtful(node: NodeState, upstream: Upstream, now_s: float) -> bool:
 
 
 def _has_failed_recently(channel: Channel, now_s: float) -> bool:
-    return now_s < channel.probe_failure_time_s + RECOVERY_BOUND_S
+    return now_s < channel.route.probe_failure_time_s + RECOVERY_BOUND_S
 
 
 def add_downstream(node: NodeState, downstream: Downstream, is_child_probing: bool, now_s: float) -> None:
@@ -187,10 +188,10 @@ def find_failure(node: NodeState, upstream: Upstream, now_s: float) -> Refusal |
 def update_probes(node: NodeState, channels: Iterable[Channel], now_s: float) -> None:
     """Admit those probes of `channels` that have passed, and tell the children."""
     for channel in channels:
-        if channel.active is not None:
-            _update_upstream(node, channel.active, now_s)
+        if channel.route.active is not None:
+            _update_upstream(node, channel.route.active, now_s)
         is_probing = bool(channel.admission_state)
-        for downstream in channel.downstreams.values():
+        for downstream in channel.children.downstreams.values():
             overtime_s = now_s - downstream.admission_time_s
             if overtime_s >= (ADMISSION_PROBE_DURATION_S if node.overload.egress.lag_s else 0.0):
                 downstream.own_admission_state = AdmissionState.ADMITTED
@@ -204,9 +205,10 @@ def update_probes(node: NodeState, channels: Iterable[Channel], now_s: float) ->
 
 def _update_upstream(node: NodeState, upstream: Upstream, now_s: float) -> None:
     channel, state = upstream.channel, upstream.admission_state
+    viewers = channel.viewers
     # A viewer starts with the next frame, which must arrive before its request times out.
     timeout_s = ADMISSION_PROBE_TIMEOUT_S - 1 / node.plan.directory.channels[channel.index].fps
-    is_due = channel.watcher is not None and timeout_s <= now_s - channel.watch_time_s < ADMISSION_TIMEOUT_S
+    is_due = viewers.watcher is not None and timeout_s <= now_s - viewers.watch_time_s < ADMISSION_TIMEOUT_S
     if state is AdmissionState.DOUBTFUL and is_due and not _has_failed_recently(channel, now_s):
         upstream.own_admission_state = upstream.parent_admission_state = AdmissionState.ADMITTED
     elif upstream.own_admission_state and now_s >= upstream.admission_time_s and _has_passed(node, upstream, now_s):

@@ -87,7 +87,7 @@ class DownstreamManager:
         elif downstream is None:  # The message crossed a refusal, or it cancels a deferred request.
             link.deferred_prepares.pop(message.channel, None)
         elif isinstance(message, UpdateDemand):
-            _set_viewer_count(downstream, message.viewer_count)
+            downstream.channel.children.set_viewer_count(downstream, message.viewer_count)
             self._node.note_viewer_count(downstream.channel)
             downstream.spare_kbps, self._node.due_spare_polls[downstream.channel] = message.spare_kbps, None
             downstream.min_spare_kbps = message.min_spare_kbps
@@ -103,7 +103,7 @@ class DownstreamManager:
         """Adopt the link's row of a new epoch. Admitted subscriptions stay, whatever the new limit."""
         if row.fixed_delay_ms != link.row.fixed_delay_ms:
             for downstream in link.downstreams.values():
-                downstream.channel.notified_delay_ms = None
+                downstream.channel.children.clear_notified_delay()
                 self._node.mark_changed(downstream.channel)
         link.row = row
         if link.join_slack_ms < row.queue_delay_ms:
@@ -123,16 +123,13 @@ class DownstreamManager:
 
     def close_downstream(self, downstream: Downstream) -> None:
         channel, link = downstream.channel, downstream.link
-        del channel.downstreams[link.target], link.downstreams[channel.index]
-        _set_viewer_count(downstream, 0)
+        del link.downstreams[channel.index]
+        channel.children.remove_downstream(downstream)
         link.remove_poll(channel.index)
         link.paced_queues.pop(downstream, None)
         if downstream.phase is Phase.GRANTED:
             self._record_event("subscription_closed", downstream)
-            channel.queues = [queue for queue in channel.queues if queue is not downstream.queue]
             replays.cancel_requests(downstream)
-        else:
-            del channel.waiting_downstreams[link.target]
         link.overdrafts.pop(channel.index, None)
         link.load = admission.add_load(link.load, downstream.load, -1) if link.downstreams else admission.NO_LOAD
         self._update_rate(link)
@@ -144,12 +141,12 @@ class DownstreamManager:
 
     def notify_children(self, channel: Channel, state: PathState, is_forced: bool) -> None:
         """Send a notice to each granted child whose path state or predicted delay has changed."""
-        is_forced |= state is not channel.path_state or channel.is_notice_due
-        is_forced |= channel.excess_delay_ms != channel.notified_excess_delay_ms
-        channel.is_notice_due, channel.notified_excess_delay_ms = False, channel.excess_delay_ms
-        if not is_forced and channel.delay_ms == channel.notified_delay_ms:
+        children = channel.children
+        is_forced |= state is not children.path_state or children.is_notice_due
+        is_forced |= channel.excess_delay_ms != children.notified_excess_delay_ms
+        if not is_forced and channel.delay_ms == children.notified_delay_ms:
             return
-        channel.path_state, channel.notified_delay_ms = state, channel.delay_ms
+        children.record_notice(state, channel.delay_ms, channel.excess_delay_ms)
         for downstream in channel.get_granted_downstreams():
             delay_ms = channel.delay_ms + downstream.link.row.fixed_delay_ms
             change_ms = delay_ms - downstream.notified_delay_ms
@@ -161,20 +158,21 @@ class DownstreamManager:
                 if (overdraft := downstream.link.overdrafts.get(channel.index)) is not None and overdraft.messages:
                     fields = channel.watermark, 0, delay_ms, None
                 now_s, age_ms = self._node.clock(), None
-                if channel.slowdown_deadline_s < math.inf:
-                    age_ms = int(1000 * min(now_s - channel.slowdown_start_s, RECOVERY_BOUND_S))
+                if channel.slowdown.deadline_s < math.inf:
+                    age_ms = int(1000 * min(now_s - channel.slowdown.start_s, RECOVERY_BOUND_S))
                 is_slow = channel.is_path_slow(now_s) or now_s < downstream.slow_path_end_s
                 notice = PathNotice(channel.index, state, *fields, is_slow, channel.excess_delay_ms, age_ms)
-                if now_s < channel.failure_time_s + RECOVERY_BOUND_S:
-                    notice.failure_age_ms = math.ceil(1000 * (now_s - channel.failure_time_s))
+                if now_s < channel.route.failure_time_s + RECOVERY_BOUND_S:
+                    notice.failure_age_ms = math.ceil(1000 * (now_s - channel.route.failure_time_s))
                 self._node.send_to_child(downstream.link, notice)
 
     def answer_requests(self, channel: Channel) -> None:
-        for downstream in list(channel.waiting_downstreams.values()):
+        route = channel.route
+        for downstream in list(channel.children.waiting_downstreams.values()):
             if not channel.is_healthy:
-                if channel.candidate is None and not self._is_ancestor_repairing(downstream):
-                    refusal = channel.overload or channel.refusal or self._describe_loss()
-                    self.refuse_downstream(downstream, refusal, is_overload=channel.overload is not None)
+                if route.candidate is None and not self._is_ancestor_repairing(downstream):
+                    refusal = route.overload or route.refusal or self._describe_loss()
+                    self.refuse_downstream(downstream, refusal, is_overload=route.overload is not None)
             elif downstream.kind is RequestKind.MOVE and _is_position_unavailable(self._node, downstream):
                 self._defer_move(downstream)
             elif self._is_awaiting_catch_up(downstream):
@@ -213,7 +211,7 @@ class DownstreamManager:
             downstream.has_alternative, downstream.is_backup = request.has_alternative, request.is_backup
             downstream.next_sequence, downstream.next_offset = request.next_sequence, request.next_offset
             downstream.subscribe_time_s, downstream.has_takeover = self._node.clock(), request.has_takeover
-            _set_viewer_count(downstream, request.viewer_count)
+            downstream.channel.children.set_viewer_count(downstream, request.viewer_count)
             self._node.mark_changed(downstream.channel)
 
     def _admit_request(self, link: OutgoingLink, request: Prepare | Subscribe) -> Downstream | None:
@@ -252,7 +250,7 @@ class DownstreamManager:
             downstream.follows_shed_repair, downstream.repair_time_s = True, node.clock()
         link.load, link.downstreams[channel.index] = total_load, downstream
         link.shaper.set_load(total_load)
-        channel.downstreams[link.target] = channel.waiting_downstreams[link.target] = downstream
+        channel.children.add_request(downstream)
         node.mark_changed(channel)
         return downstream
 
@@ -329,7 +327,7 @@ class DownstreamManager:
 
     def _is_ancestor_repairing(self, downstream: Downstream) -> bool:
         """Return whether an ancestor is repairing the path, and the child has no better option."""
-        active = downstream.channel.active
+        active = downstream.channel.route.active
         if active is None or active.path_state is not PathState.LOST:
             return False
         plan, child = self._node.plan, downstream.link.target
@@ -364,10 +362,11 @@ class DownstreamManager:
 
     def _answer_prepare(self, downstream: Downstream) -> None:
         channel, node = downstream.channel, self._node
+        route = channel.route
         is_urgent = downstream.is_behind_origin and not channel.is_behind_origin  # The node's move may be held.
-        if (channel.candidate is not None and not is_urgent) or channel.previous is not None:
+        if (route.candidate is not None and not is_urgent) or route.previous is not None:
             return
-        if channel.active is not None and channel.active.link.source == downstream.link.target:
+        if route.active is not None and route.active.link.source == downstream.link.target:
             message = f"{node.plan.name} still receives the channel from {node.get_node_name(downstream.link.target)}"
             self.refuse_downstream(downstream, Refusal("unreachable", message))
         else:
@@ -393,8 +392,7 @@ class DownstreamManager:
         self._record_event("subscription_granted", downstream)
         node.counters.granted_subscription_count += 1
         downstream.phase = Phase.GRANTED
-        del channel.waiting_downstreams[link.target]
-        channel.queues.append(downstream.queue)
+        channel.children.record_grant(downstream)
         state, buffer = frames.create_keepalive(channel), channel.buffer
         keyframe_sequence = buffer.keyframe_sequence
         if downstream.next_sequence and _can_continue(downstream):
@@ -483,8 +481,3 @@ def _is_position_unavailable(node: NodeState, downstream: Downstream) -> bool:
         # In a transfer, the node gets the rate to reach that position only after the child has left its old parent.
         return downstream.channel.index not in node.plan.transferred_channels
     return not _can_continue(downstream)
-
-
-def _set_viewer_count(downstream: Downstream, viewer_count: int) -> None:
-    downstream.channel.child_viewer_count += viewer_count - downstream.viewer_count
-    downstream.viewer_count = viewer_count

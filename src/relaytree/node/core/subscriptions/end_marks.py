@@ -6,7 +6,9 @@ from relaytree.node.core.wire import Prepare, Subscribe
 
 
 def has_end_mark(node: NodeState, channel: Channel) -> bool:
-    return channel.keepalive_watermark >= node.plan.get_planned_assignment(channel.index).epoch << EPOCH_SHIFT > 0
+    return (
+        channel.stream.keepalive_watermark >= node.plan.get_planned_assignment(channel.index).epoch << EPOCH_SHIFT > 0
+    )
 
 
 def is_origin_for_request(node: NodeState, request: Prepare | Subscribe) -> bool:

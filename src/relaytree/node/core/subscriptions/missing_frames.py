@@ -18,6 +18,10 @@ from relaytree.node.timing import (
 )
 
 
+def clear_ranges(channel: Channel) -> None:
+    channel.missing_ranges = []
+
+
 def add_range(channel: Channel, new_range: FrameRange) -> None:
     """Require the frames of `new_range`, unless a range for the same purpose already does."""
     for each in channel.missing_ranges:
@@ -57,7 +61,7 @@ def require_frames(channel: Channel, frame_range: FrameRange, now_s: float) -> N
 def update_ranges(channel: Channel, now_s: float) -> None:
     """Add the new holes, and remove what has arrived, has expired or is no longer awaited."""
     for hole in channel.buffer.take_new_holes():
-        if channel.loss_time_s is None:  # Otherwise the range that the loss has opened covers it.
+        if channel.route.loss_time_s is None:  # Otherwise the range that the loss has opened covers it.
             add_range(channel, FrameRange(hole.start, hole.stop - 1, Purpose.LIVE, now_s + REPAIR_DURATION_S))
     channel.missing_ranges = [each for each in channel.missing_ranges if _trim_range(channel, each, now_s)]
 
@@ -69,14 +73,15 @@ def is_frame_missing(channel: Channel, last_sequence: int, purpose: Purpose = Pu
 
 def request_frames(node: NodeState, channel: Channel, now_s: float) -> None:
     """Send the channel's ranges to its parent if they have changed. The request replaces the previous one."""
-    upstream = channel.active if channel.is_healthy else channel.candidate
-    may_skip_frames = channel.has_missed_failover or channel.was_live_at_failover
+    route = channel.route
+    upstream = route.active if channel.is_healthy else route.candidate
+    may_skip_frames = route.has_missed_failover or route.was_live_at_failover
     if upstream is None or upstream.phase in (Phase.PREPARING, Phase.READY) or may_skip_frames:
         return
     ranges = [each for each in channel.missing_ranges if _is_request_useful(node, upstream, each, now_s)]
     _send_request(node, upstream, ranges, now_s)
     # A parent that has moved too may get a frame by a replay, and then forwards it only on request.
-    if (previous := channel.previous) is not None and previous.is_healthy and not upstream.is_repair:
+    if (previous := route.previous) is not None and previous.is_healthy and not upstream.is_repair:
         ranges = [each for each in channel.missing_ranges if _is_overlapped(upstream, each)]
         _send_request(node, previous, ranges, now_s)
 
@@ -118,7 +123,7 @@ def _is_request_useful(node: NodeState, upstream: Upstream, frame_range: FrameRa
         return False
     if frame_range.purpose is not Purpose.LIVE:  # Under overload, a viewer's replay would delay running streams.
         return admission_probes.check_replay(node, upstream.channel, upstream.link, 0.0, now_s) is None
-    previous = upstream.channel.previous
+    previous = upstream.channel.route.previous
     if previous is not None and previous.is_healthy and _is_overlapped(upstream, frame_range):
         # Otherwise the previous parent sends them. If it has dropped them as a backlog, it has no tokens for a replay.
         is_skipped = previous.last_sequence > frame_range.last_sequence

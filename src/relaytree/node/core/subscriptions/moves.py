@@ -71,7 +71,7 @@ def hold_message(upstream: Upstream, message: bytes | Keepalive | PathNotice | R
 
 def decide_move(node: NodeState, upstream: Upstream, now_s: float) -> Decision:
     """Return what becomes of the standby `upstream`."""
-    channel, capacity, old = upstream.channel, upstream.link.capacity, upstream.channel.active
+    channel, capacity, old = upstream.channel, upstream.link.capacity, upstream.channel.route.active
     if not upstream.is_healthy:
         return Decision.ABANDON
     if old is None or not old.is_healthy:

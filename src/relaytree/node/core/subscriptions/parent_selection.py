@@ -24,17 +24,18 @@ class Demand(NamedTuple):
 
 
 def compute_demand(channel: Channel) -> Demand:
-    waiting = channel.waiting_downstreams.values()
-    has_receiver = channel.listener is not None or bool(channel.queues)
+    viewers = channel.viewers
+    waiting = channel.children.waiting_downstreams.values()
+    has_receiver = viewers.listener is not None or bool(channel.children.queues)
     kinds = [downstream.kind for downstream in waiting]
-    if channel.watcher is not None:
+    if viewers.watcher is not None:
         kinds.append(RequestKind.JOIN)
     requires_backup = (
-        channel.watcher is not None
-        or any(not downstream.has_alternative for downstream in channel.downstreams.values())
+        viewers.watcher is not None
+        or any(not downstream.has_alternative for downstream in channel.children.downstreams.values())
         or RequestKind.REPAIR in kinds
     )
-    is_first_hop = has_receiver or channel.watcher is not None
+    is_first_hop = has_receiver or viewers.watcher is not None
     hop_count = 0 if is_first_hop else 1 + min((downstream.hop_count for downstream in waiting), default=0)
     return Demand(
         RequestKind.REPAIR if has_receiver else max(kinds, default=RequestKind.MOVE), hop_count, requires_backup
@@ -43,13 +44,18 @@ def compute_demand(channel: Channel) -> Demand:
 
 def is_new_load(channel: Channel) -> bool:
     """Return False if a request for `channel` only replaces a path that a failure has interrupted."""
-    return channel.loss_time_s is None or channel.overload is not None
+    return channel.route.loss_time_s is None or channel.route.overload is not None
 
 
 def get_usable_link(node: NodeState, channel: Channel, parent: int) -> IncomingLink | None:
     """Return the link from `parent` if a new request for `channel` may use it."""
     link = node.incoming_links.get(parent)
-    if link is None or not link.row.limit_kbps or parent in channel.tried_parents or channel.index in link.upstreams:
+    if (
+        link is None
+        or not link.row.limit_kbps
+        or parent in channel.route.tried_parents
+        or channel.index in link.upstreams
+    ):
         return None
     if not link.is_reachable:
         if not link.is_required:
@@ -65,7 +71,7 @@ def select_parent(
     """Return the link of the next parent to ask, for a channel with no healthy upstream."""
     if check_planned_capacity(node, channel) is not None or is_awaiting_route(node, channel):
         return None
-    primary, backup = channel.parents
+    primary, backup = channel.route.parents
     if not demand.requires_backup:
         parents = [primary]
     elif demand.kind is RequestKind.REPAIR and _has_failed_primary_path(channel):
@@ -96,7 +102,7 @@ def select_parent(
 
 def select_parent_for_late_path(node: NodeState, channel: Channel) -> IncomingLink | None:
     """Return the link of the next parent to ask, for a channel whose healthy upstream exceeds the delay bound."""
-    parents = (*channel.parents, *_find_sources_with_spare(node, channel))
+    parents = (*channel.route.parents, *_find_sources_with_spare(node, channel))
     children = {each.link.target for each in channel.get_granted_downstreams()}
     links = (get_usable_link(node, channel, parent) for parent in parents if parent not in children)
     return next(filter(None, links), None)
@@ -106,7 +112,7 @@ def has_unimpaired_alternative(node: NodeState, channel: Channel, parent: int, n
     """Return whether the node, or else each of its children, can ask another parent over a link that is not slow."""
     if not compute_demand(channel).requires_backup:
         return True
-    links = (get_usable_link(node, channel, other) for other in channel.parents if other != parent)
+    links = (get_usable_link(node, channel, other) for other in channel.route.parents if other != parent)
     return any(link is not None and not (link.is_avoided(now_s) or link.capacity.is_lagging) for link in links)
 
 
@@ -115,24 +121,22 @@ def is_replacing_failed_relay(node: NodeState, channel: Channel, parent: int) ->
 
     The failure spare of that trunk covers every channel of the failed relay, so a join may use it as a repair does.
     """
-    nodes, primary_link = node.plan.directory.nodes, node.incoming_links.get(channel.parents[0])
-    is_remote_backup = parent == channel.parents[1] and nodes[parent].site != nodes[node.plan.index].site
-    is_cut_off = channel.cut_off_parent == channel.parents[0] and channel.parents[0] in channel.tried_parents
+    route = channel.route
+    nodes, primary_link = node.plan.directory.nodes, node.incoming_links.get(route.parents[0])
+    is_remote_backup = parent == route.parents[1] and nodes[parent].site != nodes[node.plan.index].site
+    is_cut_off = route.cut_off_parent == route.parents[0] and route.parents[0] in route.tried_parents
     return is_remote_backup and primary_link is not None and (is_cut_off or not primary_link.is_reachable)
 
 
 def has_alternative(node: NodeState, channel: Channel, parent: int, demand: Demand) -> bool:
     """Return whether `parent` may leave the repair of a lost path to this node or to its descendants."""
+    route = channel.route
     if not demand.requires_backup:
         return True
-    primary, backup = channel.parents
+    primary, backup = route.parents
     if parent == backup:
         return False
-    if (
-        channel.candidate is not None
-        and channel.candidate.link.source != parent
-        and backup not in channel.tried_parents
-    ):
+    if route.candidate is not None and route.candidate.link.source != parent and backup not in route.tried_parents:
         return True
     return any(
         not _depends_on_node(channel, other) and get_usable_link(node, channel, other) is not None
@@ -143,9 +147,10 @@ def has_alternative(node: NodeState, channel: Channel, parent: int, demand: Dema
 
 def _is_parent_cut_off(channel: Channel, link: IncomingLink) -> bool:
     """Return whether the source of `link` has failed, or has lost its own path to the origin."""
+    route = channel.route
     if (upstream := link.upstreams.get(channel.index)) is not None and upstream.path_state is PathState.FAILED:
         return True
-    has_no_path = link.source in channel.tried_parents and channel.refusal and channel.refusal.reason == "unreachable"
+    has_no_path = link.source in route.tried_parents and route.refusal and route.refusal.reason == "unreachable"
     return not link.is_reachable or bool(has_no_path) or _depends_on_node(channel, link.source)
 
 
@@ -153,7 +158,7 @@ def _has_fallback_request(channel: Channel) -> bool:
     """Return whether a child asks this node as a deputy. The failed standby may then be in another site."""
     return any(
         each.kind is RequestKind.REPAIR and not each.is_backup and _has_failure_spare(each.link.row)
-        for each in channel.waiting_downstreams.values()
+        for each in channel.children.waiting_downstreams.values()
     )
 
 
@@ -162,9 +167,9 @@ def _is_primary_path_reversed(node: NodeState, channel: Channel) -> bool:
     nodes, (source, backup_source) = node.plan.directory.nodes, node.plan.get_sources(channel.index)
     return (
         source != NO_NODE
-        and channel.parents[1] == backup_source
+        and channel.route.parents[1] == backup_source
         and _has_fallback_request(channel)
-        and any(nodes[child].site == nodes[source].site for child in channel.waiting_downstreams)
+        and any(nodes[child].site == nodes[source].site for child in channel.children.waiting_downstreams)
     )
 
 
@@ -180,14 +185,14 @@ def _get_repair_deadline_s(channel: Channel) -> float:
 def requires_fallback(node: NodeState, channel: Channel) -> bool:
     """Return whether a repair has found a parent unusable, at this node or at a child."""
     links = node.incoming_links
-    is_cut_off = any(_is_parent_cut_off(channel, links[parent]) for parent in channel.parents if parent in links)
-    is_refused = bool(channel.tried_parents) and _get_repair_deadline_s(channel) < math.inf
+    is_cut_off = any(_is_parent_cut_off(channel, links[parent]) for parent in channel.route.parents if parent in links)
+    is_refused = bool(channel.route.tried_parents) and _get_repair_deadline_s(channel) < math.inf
     return is_cut_off or is_refused or _has_fallback_request(channel)
 
 
 def _is_deputy_or_standby(node: NodeState, channel: Channel) -> bool:
     """A deputy has a link with failure spare to its standby."""
-    backup = channel.parents[1]
+    backup = channel.route.parents[1]
     link = node.outgoing_links.get(backup)
     return backup not in node.plan.site_edges or (link is not None and _has_failure_spare(link.row))
 
@@ -199,7 +204,7 @@ def _find_sources_with_spare(node: NodeState, channel: Channel) -> list[int]:
         source
         for source, link in node.incoming_links.items()
         if _has_failure_spare(link.row)
-        and source not in channel.parents
+        and source not in channel.route.parents
         and (nodes[source].role == "edge" or source == origin)
     ]
     # The origin's spare is for the channels that no edge receives.
@@ -231,10 +236,10 @@ def find_substitute_relays(node: NodeState, channel: Channel) -> list[int]:
 
     An epoch that the node missed while it was lost may have moved its heal headroom to one of them.
     """
-    primary_link = node.incoming_links.get(channel.parents[0])
-    if node.has_leader or channel.watcher is None or primary_link is None or primary_link.is_reachable:
+    primary_link = node.incoming_links.get(channel.route.parents[0])
+    if node.has_leader or channel.viewers.watcher is None or primary_link is None or primary_link.is_reachable:
         return []
-    return [each for each in node.incoming_links if each in node.plan.site_edges and each not in channel.parents]
+    return [each for each in node.incoming_links if each in node.plan.site_edges and each not in channel.route.parents]
 
 
 def is_epoch_overdue(node: NodeState, channel: Channel) -> bool:
@@ -251,7 +256,7 @@ def _find_parents_with_capacity(node: NodeState, channel: Channel) -> list[int]:
         source
         for source, link in links.items()
         if (nodes[source].role == "edge" or source == origin)
-        and source not in channel.tried_parents
+        and source not in channel.route.tried_parents
         and can_admit_load(link.row, add_load(load, (sum(each.rate_kbps for each in link.upstreams.values()), 0, 0)))
     ]
     return sorted(sources, key=lambda each: (each != origin, each in plan.site_edges, -links[each].row.limit_kbps))
@@ -259,12 +264,14 @@ def _find_parents_with_capacity(node: NodeState, channel: Channel) -> list[int]:
 
 def _has_failed_primary_path(channel: Channel) -> bool:
     """A repair that arrives along the primary plane follows a new epoch, which has reserved that plane for it."""
-    if channel.last_parent != NO_NODE:
-        return channel.last_parent == channel.parents[0]
-    return any(each.kind is RequestKind.REPAIR and each.is_backup for each in channel.waiting_downstreams.values())
+    if channel.route.last_parent != NO_NODE:
+        return channel.route.last_parent == channel.route.parents[0]
+    return any(
+        each.kind is RequestKind.REPAIR and each.is_backup for each in channel.children.waiting_downstreams.values()
+    )
 
 
 def _depends_on_node(channel: Channel, peer: int) -> bool:
     """Return whether `peer` is a child, other than one that is about to switch to its own alternative."""
-    downstream = channel.downstreams.get(peer)
+    downstream = channel.children.downstreams.get(peer)
     return downstream is not None and not (downstream.phase is Phase.GRANTED and downstream.has_alternative)

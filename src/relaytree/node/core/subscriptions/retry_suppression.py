@@ -17,13 +17,13 @@ def is_awaiting_route(node: NodeState, channel: Channel) -> bool:
 
 def should_skip_epoch_retry(node: NodeState, channel: Channel) -> bool:
     """Return whether an epoch that keeps the parents of `channel` leaves its backoff running."""
-    is_overloaded = channel.overload is not None and _can_suppress_requests(node, channel)
-    return channel.is_blocked and (is_overloaded or is_awaiting_route(node, channel))
+    is_overloaded = channel.route.overload is not None and _can_suppress_requests(node, channel)
+    return channel.route.is_blocked and (is_overloaded or is_awaiting_route(node, channel))
 
 
 def postpone_update(node: NodeState, channel: Channel, deadline_s: float) -> float:
     """Return the time of the next update of `channel`. With spare CPU time, a held or shed one has it at each check."""
-    if (channel.is_held or channel.is_shed) and _can_suppress_requests(node, channel):
+    if (channel.route.is_held or channel.route.is_shed) and _can_suppress_requests(node, channel):
         return max(deadline_s, node.clock() + MAX_RETRY_DELAY_S * node.generator.uniform(0.75, 1.25))
     return deadline_s
 

@@ -24,7 +24,9 @@ def check_planned_capacity(node: NodeState, channel: Channel) -> Refusal | None:
     of the links alone decide.
     """
     refusal = node.plan.refusals.get(channel.index)
-    is_binding = refusal is not None and refusal.reason == "capacity" and node.has_leader and not channel.downstreams
+    is_binding = (
+        refusal is not None and refusal.reason == "capacity" and node.has_leader and not channel.children.downstreams
+    )
     return refusal if is_binding else None
 
 
@@ -36,7 +38,7 @@ def update_revocation(node: NodeState, channel: Channel, now_s: float) -> Refusa
     delay_refusal, planned_refusal = check_path_delay(node, channel), node.plan.refusals.get(channel.index)
     if node.plan.is_topology_changing and planned_refusal is not None and planned_refusal.reason == "delay":
         delay_refusal = planned_refusal  # The parent's notice of the new delay may follow the epoch.
-    has_receiver = channel.listener is not None or bool(channel.queues)
+    has_receiver = channel.viewers.listener is not None or bool(channel.children.queues)
     refusal = delay_refusal or (None if has_receiver else check_planned_capacity(node, channel))
     if refusal is None or not channel.get_upstreams():
         channel.revocation_time_s = math.inf

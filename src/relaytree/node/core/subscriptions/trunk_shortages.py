@@ -51,7 +51,7 @@ class TrunkShortageDetector:
             self._moves[link.source] = _FirstMove(now_s, *rates_kbps, self._sum_other_rates_kbps(link), set())
         if (move := self._get_move(link, now_s)) is not None:
             move.moved_kbps += upstream.rate_kbps
-            move.standbys.add(upstream.channel.parents[1])
+            move.standbys.add(upstream.channel.route.parents[1])
 
     def check_link(self, link: IncomingLink, now_s: float) -> None:
         """Call this at each check while `link` has a queue."""
@@ -83,7 +83,7 @@ class TrunkShortageDetector:
 
 def check_shared_trunk(node: NodeState, channel: Channel, link: IncomingLink, min_time_s: float) -> Refusal | None:
     """Return a refusal if the channel's gateway has reported the trunk of `link` as full since `min_time_s`."""
-    gateway_link = node.incoming_links.get(channel.parents[0])
+    gateway_link = node.incoming_links.get(channel.route.parents[0])
     if gateway_link is None or not gateway_link.short_trunk_times_s:
         return None
     if gateway_link.short_trunk_times_s.get(node.get_path(link.source)[0], min_time_s) <= min_time_s:

@@ -79,8 +79,9 @@ def _is_outdated(candidate: Upstream) -> bool:
 
 def _is_repaired_above(channel: Channel, demand: Demand) -> bool:
     """Return whether the node waits for its backup parent, which is repairing the path."""
-    active = channel.active
-    is_lost = active is not None and active.path_state is PathState.LOST and active.link.source == channel.parents[1]
+    route = channel.route
+    active = route.active
+    is_lost = active is not None and active.path_state is PathState.LOST and active.link.source == route.parents[1]
     return is_lost and demand.requires_backup
 
 
@@ -89,15 +90,23 @@ def _find_next_sequence(upstream: Upstream) -> int | None:
     channel, is_move = upstream.channel, upstream.kind is RequestKind.MOVE
     if channel.buffer.last_sequence:
         is_catching_up = channel.pacing_state.is_delayed if is_move else channel.is_behind_origin
-        return channel.buffer.last_sequence + 1 if is_catching_up or (channel.has_takeover and not is_move) else None
-    children = (each for each in channel.waiting_downstreams.values() if is_move or each.kind is not RequestKind.MOVE)
+        return (
+            channel.buffer.last_sequence + 1
+            if is_catching_up or (channel.catch_up.has_takeover and not is_move)
+            else None
+        )
+    children = (
+        each for each in channel.children.waiting_downstreams.values() if is_move or each.kind is not RequestKind.MOVE
+    )
     return min(filter(None, (each.next_sequence for each in children)), default=None)
 
 
 def _adopt_takeover(channel: Channel) -> None:
     """A relay that has no frame yet continues the catch-up of its children."""
     if not channel.buffer.last_sequence:
-        channel.has_takeover = any(each.has_takeover for each in channel.waiting_downstreams.values())
+        channel.catch_up.set_takeover(
+            any(child.has_takeover for child in channel.children.waiting_downstreams.values())
+        )
 
 
 def _estimate_send_time_s(link: IncomingLink, now_s: float) -> float:
@@ -107,12 +116,13 @@ def _estimate_send_time_s(link: IncomingLink, now_s: float) -> float:
 
 def _record_failure_time(channel: Channel, link: IncomingLink | None, now_s: float) -> None:
     """`link` is from the lost parent. A second failure within `RECOVERY_BOUND_S` belongs to the same outage."""
-    if link is None or now_s < channel.failure_time_s + timing.RECOVERY_BOUND_S:
+    route = channel.route
+    if link is None or now_s < route.failure_time_s + timing.RECOVERY_BOUND_S:
         return
-    if channel.active is not None and channel.active.notified_state is not PathState.HEALTHY:
-        channel.failure_time_s = channel.active.failure_time_s
+    if route.active is not None and route.active.notified_state is not PathState.HEALTHY:
+        route.failure_time_s = route.active.failure_time_s
     else:
-        channel.failure_time_s = _estimate_send_time_s(link, now_s)
+        route.failure_time_s = _estimate_send_time_s(link, now_s)
 
 
 class UpstreamManager:
@@ -147,8 +157,9 @@ class UpstreamManager:
             age_ms = math.inf if message.failure_age_ms is None else message.failure_age_ms
             upstream.failure_time_s = _estimate_send_time_s(link, self._node.clock()) - age_ms / 1000
             upstream.watermark = max(upstream.watermark, message.watermark)
-            channel.is_notice_due |= message.last_sequence > channel.buffer.last_sequence
-            if upstream is channel.active:
+            if message.last_sequence > channel.buffer.last_sequence:
+                channel.children.require_notice()
+            if upstream is channel.route.active:
                 self._adopt_slowness(upstream, message.is_slow, message.slowdown_age_ms)
             channel.buffer.note_sequence(message.last_sequence)
             channel.buffer.note_keyframe(message.keyframe_sequence)
@@ -156,20 +167,21 @@ class UpstreamManager:
         elif isinstance(message, ClockNotice):
             upstream.clock_offsets_ms = message.offsets_ms
             clock_notices.adopt_parent_offsets(self._node, upstream)
-        elif upstream is channel.active:
+        elif upstream is channel.route.active:
             replays.receive_replay_limit(self._node, channel, message)
 
     def handle_cycle_probe(self, channel: Channel, probe: CycleProbe) -> None:
         """Requests that alternate between the two planes can wait for each other in a cycle, until they time out."""
-        node, upstream = self._node, channel.candidate or channel.active
+        route = channel.route
+        node, upstream = self._node, route.candidate or route.active
         if channel.is_healthy or upstream is None or probe.hop_count > MAX_HOP_COUNT:
             return
         # The probe can arrive with the request that makes this node leave `active`, before its next update.
-        if upstream is channel.active and self._will_request_other_parent(channel):
+        if upstream is route.active and self._will_request_other_parent(channel):
             return
         if probe.initiator != node.plan.index:
             self._send_cycle_probe(upstream, probe)
-        elif upstream is channel.candidate and probe.subscription_id in (None, upstream.subscription_id):
+        elif upstream is route.candidate and probe.subscription_id in (None, upstream.subscription_id):
             name = node.get_node_name(upstream.link.source)
             self.fail_upstream(upstream, Refusal("unreachable", f"{name} waits for {node.plan.name}"))
 
@@ -181,7 +193,7 @@ class UpstreamManager:
         """The first node that can ask another site becomes `initiator`. Any other may end all requests of the cycle."""
         node, channel = self._node, upstream.channel
         other_link = select_parent(node, channel, compute_demand(channel), excluded_parents=node.plan.site_edges)
-        can_leave = upstream is channel.candidate and other_link is not None
+        can_leave = upstream is channel.route.candidate and other_link is not None
         probe = CycleProbe(channel.index, node.plan.index, 0, can_leave, upstream.subscription_id)
         if received_probe is not None:
             if received_probe.has_alternative or not can_leave:
@@ -192,35 +204,77 @@ class UpstreamManager:
     def close_upstream(self, upstream: Upstream, is_known_to_parent: bool = False) -> None:
         """End a subscription at once: its frames are discarded from now on, so no acknowledgement is required."""
         node, channel, link = self._node, upstream.channel, upstream.link
+        route = channel.route
         if upstream.is_subscribed:
             fields = channel.index, link.source, node.plan.index, upstream.subscription_id
             node.record_subscription_event("subscription_closed", *fields)
         del link.upstreams[channel.index]
         channel.leave_hot_path()
-        if upstream is channel.candidate:
-            channel.candidate = None
-        elif upstream is channel.previous:
-            channel.previous = None
+        if upstream is route.candidate:
+            route.candidate = None
+        elif upstream is route.previous:
+            route.previous = None
         else:
-            channel.active, channel.previous = channel.previous, None
-            channel.own_pacing_state = upstream.pacing_state
+            route.active, route.previous = route.previous, None
+            channel.catch_up.set_pacing_state(upstream.pacing_state)
         if not is_known_to_parent:
             node.send_to_parent(link, Unsubscribe(channel.index))
 
     def fail_upstream(self, upstream: Upstream, refusal: Refusal, is_known_to_parent: bool = False) -> None:
         channel = upstream.channel
+        route = channel.route
         # A refusal by admission says more than the failure of the other parent.
-        if channel.refusal is None or refusal.reason != "unreachable" or not channel.tried_parents:
-            channel.refusal = refusal
-        if upstream is channel.candidate:
+        if route.refusal is None or refusal.reason != "unreachable" or not route.tried_parents:
+            route.refusal = refusal
+        if upstream is route.candidate:
             # A repair that arrived while a join was pending may use the failure spare that the join was refused.
-            is_superseded = upstream.kind is RequestKind.JOIN and channel.request_kind is RequestKind.REPAIR
-            if not (is_superseded and refusal.reason == "capacity" and channel.overload is None):
-                channel.tried_parents.add(upstream.link.source)
+            is_superseded = upstream.kind is RequestKind.JOIN and route.request_kind is RequestKind.REPAIR
+            if not (is_superseded and refusal.reason == "capacity" and route.overload is None):
+                route.tried_parents.add(upstream.link.source)
             is_cut_off = is_known_to_parent and refusal.reason == "unreachable"
-            channel.cut_off_parent = upstream.link.source if is_cut_off else NO_NODE
+            route.cut_off_parent = upstream.link.source if is_cut_off else NO_NODE
         self.close_upstream(upstream, is_known_to_parent)
         self._node.mark_changed(channel)
+
+    def fail_overloaded_upstream(self, upstream: Upstream, refusal: Refusal) -> None:
+        upstream.channel.route.overload = refusal
+        self.fail_upstream(upstream, refusal)
+
+    def displace_channel(self, channel: Channel, refusal: Refusal) -> None:
+        """Close the subscriptions of a channel that the plan has revoked."""
+        if channel.is_healthy:
+            channel.route.displacement = refusal
+            channel.route.displacement_end_s = self._node.clock() + timing.STALL_TIMEOUT_S
+        for upstream in channel.get_upstreams():
+            self.fail_upstream(upstream, refusal)
+
+    def abandon_channel(self, channel: Channel) -> None:
+        """Close the channel's subscriptions without a repair. Its next request is a join."""
+        for upstream in reversed(channel.get_upstreams()):
+            self.close_upstream(upstream)
+            self._node.mark_changed(channel)
+        channel.route.loss_time_s, channel.route.is_shed, channel.route.last_parent = None, False, NO_NODE
+        missing_frames.clear_ranges(channel)
+
+    def start_leaving(self, upstream: Upstream, now_s: float) -> None:
+        upstream.is_leaving, upstream.channel.route.leave_time_s = True, now_s
+
+    def record_loss(self, channel: Channel, loss_time_s: float) -> None:
+        channel.route.loss_time_s = loss_time_s
+
+    def record_refusal(self, channel: Channel, refusal: Refusal) -> None:
+        channel.route.refusal = refusal
+
+    def clear_shortage(self, channel: Channel) -> None:
+        channel.route.overload, channel.route.is_shed = None, False
+        channel.slowdown.clear_slow_path()
+
+    def update_detour(self, active: Upstream) -> None:
+        route = active.channel.route
+        is_detoured = active.link.source != route.parents[0]
+        if is_detoured != route.is_detoured and route.candidate is None:
+            self._node.report_callback()  # The end of a detour acknowledges a move.
+        route.is_detoured = is_detoured
 
     def shed_channel(self, active: Upstream, refusal: Refusal) -> None:
         self._record_shedding(active, refusal)
@@ -231,39 +285,41 @@ class UpstreamManager:
 
     def _record_shedding(self, upstream: Upstream, refusal: Refusal) -> None:
         channel = upstream.channel
-        channel.overload, channel.probe_failure_time_s = refusal, self._node.clock()
-        channel.is_shed |= upstream.phase is Phase.GRANTED
+        route = channel.route
+        route.overload, route.probe_failure_time_s = refusal, self._node.clock()
+        route.is_shed |= upstream.phase is Phase.GRANTED
         if upstream.is_repair:
             self._node.shed_repair_epochs[channel.index] = self._node.plan.epoch
-        if channel.is_shed:
+        if route.is_shed:
             self._node.note_slow_path(channel)
         if upstream.admission_state:  # No stream depends on it, so nothing is repaired.
-            channel.last_parent = NO_NODE
+            route.last_parent = NO_NODE
 
     def set_parents(self, channel: Channel, parents: tuple[int, int]) -> None:
         """Adopt the route of an epoch."""
-        candidate, loss_time_s = channel.candidate, channel.loss_time_s
+        route = channel.route
+        candidate, loss_time_s = route.candidate, route.loss_time_s
         # A repair that is still pending yields to a new primary parent, whose path is shorter.
         is_overdue = loss_time_s is not None and self._node.clock() >= loss_time_s + timing.MAX_RETRY_DELAY_S
         if candidate is not None and (
-            (is_overdue and parents[0] not in (channel.parents[0], candidate.link.source))
+            (is_overdue and parents[0] not in (route.parents[0], candidate.link.source))
             or self._is_backup_join_superseded(candidate, parents[0])
         ):
             self.close_upstream(candidate)
-        if parents[0] != channel.parents[0] and channel.slowdown_deadline_s < math.inf:
+        if parents[0] != route.parents[0] and channel.slowdown.deadline_s < math.inf:
             self._shorten_replay(channel)
-        elif candidate is not None and parents == channel.parents and self._is_fallback_still_required(candidate):
-            channel.retry_time_s = self._node.clock()  # The parents are asked again after its answer.
+        elif candidate is not None and parents == route.parents and self._is_fallback_still_required(candidate):
+            route.retry_time_s = self._node.clock()  # The parents are asked again after its answer.
             return
         # A repair causes an epoch every 0.15 s. Each permits one retry, and only a new route restarts the backoff.
-        retry_count = channel.retry_count if parents == channel.parents and not channel.is_healthy else 0
-        channel.parents = parents
+        retry_count = route.retry_count if parents == route.parents and not channel.is_healthy else 0
+        route.parents = parents
         self.allow_retry(channel)
-        channel.retry_count = retry_count
+        route.retry_count = retry_count
 
     def _is_fallback_still_required(self, candidate: Upstream) -> bool:
         """Return whether `candidate` is a repair at a third source, and the new epoch raises no parent's limit."""
-        node, parents, rows = self._node, candidate.channel.parents, self._node.plan.incoming_links
+        node, parents, rows = self._node, candidate.channel.route.parents, self._node.plan.incoming_links
         if not candidate.is_repair or candidate.link.source in parents:
             return False
         for parent in rows.keys() & parents:
@@ -284,10 +340,10 @@ class UpstreamManager:
         if link is None or row is None or link is candidate.link or not link.is_reachable:
             return False
         round_trip_s = 2 * row.fixed_delay_ms / 1000
-        remaining_s = channel.watch_time_s + timing.ADMISSION_TIMEOUT_S - node.clock()
+        remaining_s = channel.viewers.watch_time_s + timing.ADMISSION_TIMEOUT_S - node.clock()
         return (
             candidate.kind is RequestKind.JOIN
-            and channel.is_join_slow
+            and channel.viewers.is_join_slow
             and row.join_limit_kbps >= link.row.join_limit_kbps + candidate.rate_kbps  # `link.row` is the former one.
             and timing.JOIN_REPORT_DELAY_S <= round_trip_s < remaining_s - timing.MIN_RETRY_DELAY_S
         )
@@ -295,48 +351,51 @@ class UpstreamManager:
     def _shorten_replay(self, channel: Channel) -> None:
         """Live frames wait for a replay until its deadline, which counts from the loss and not from the slowdown."""
         min_deadline_s = self._node.clock() + timing.OVERLAP_DURATION_S + timing.SUSPICION_TIMEOUT_S
-        deadline_s = max(channel.slowdown_deadline_s - timing.SUSPICION_TIMEOUT_S, min_deadline_s)
-        for frame_range in channel.missing_ranges if deadline_s < channel.slowdown_deadline_s else ():
+        deadline_s = max(channel.slowdown.deadline_s - timing.SUSPICION_TIMEOUT_S, min_deadline_s)
+        for frame_range in channel.missing_ranges if deadline_s < channel.slowdown.deadline_s else ():
             if frame_range.purpose is Purpose.LIVE:
                 frame_range.deadline_s = min(frame_range.deadline_s, deadline_s)
 
     def leave_former_origin(self, channel: Channel, former_origin: int) -> None:
         """Adopt a new active origin. Only a node that receives from it can exceed the new watermark, and so grant."""
+        route = channel.route
         assignment = self._node.plan.get_assignment(channel.index)
         watermark = assignment.epoch << EPOCH_SHIFT
         if channel.watermark > watermark:
             return
         is_late = not self._node.has_leader and self._node.plan.epoch != assignment.epoch
         # The former origin or a parent may have adopted the epoch first, and closed the subscription.
-        loss_age_s = 0.0 if channel.loss_time_s is None else self._node.clock() - channel.loss_time_s
-        was_served = channel.last_parent != NO_NODE and loss_age_s < timing.OVERLAP_DURATION_S
-        channel.has_missed_failover = is_late and was_served and assignment.is_failover
+        loss_age_s = 0.0 if route.loss_time_s is None else self._node.clock() - route.loss_time_s
+        was_served = route.last_parent != NO_NODE and loss_age_s < timing.OVERLAP_DURATION_S
+        route.has_missed_failover = is_late and was_served and assignment.is_failover
         max_silence_s = 2 * timing.SUSPICION_TIMEOUT_S + 1 / self._node.plan.directory.channels[channel.index].fps
         min_frame_time_s = self._node.clock() - max_silence_s
         was_live = was_served and channel.buffer.table.has_advanced_since(channel.buffer.slot, min_frame_time_s)
-        channel.was_live_at_failover = was_live and assignment.is_failover
+        route.was_live_at_failover = was_live and assignment.is_failover
         for upstream in reversed(channel.get_upstreams()):
             self.close_upstream(upstream)
-        channel.watermark, channel.loss_time_s = watermark, None
+        channel.raise_watermark(watermark)
+        route.loss_time_s = None
         if assignment.is_failover:
             channel.buffer.abandon_frames_before(watermark)
-        if channel.last_parent != NO_NODE:  # The primary parent has not failed, so the repair asks it first.
-            channel.last_parent = former_origin
+        if route.last_parent != NO_NODE:  # The primary parent has not failed, so the repair asks it first.
+            route.last_parent = former_origin
         self.set_parents(channel, self._node.plan.get_parents(channel.index))
 
     def allow_retry(self, channel: Channel) -> None:
         """Let the channel ask every parent again, because an epoch or a connection has changed what is possible."""
-        channel.tried_parents.clear()
-        channel.retry_time_s, channel.retry_count = 0.0, 0
-        if channel.is_healthy and channel.move_parent == channel.parents[0]:  # Epochs may be a few ms apart.
-            channel.retry_time_s = channel.move_time_s + timing.MIN_RETRY_DELAY_S
+        route = channel.route
+        route.tried_parents.clear()
+        route.retry_time_s, route.retry_count = 0.0, 0
+        if channel.is_healthy and route.move_parent == route.parents[0]:  # Epochs may be a few ms apart.
+            route.retry_time_s = route.move_time_s + timing.MIN_RETRY_DELAY_S
         self._node.mark_changed(channel)
 
     def update_upstreams(self, channel: Channel, now_s: float) -> PathState:
         """Open and close subscriptions for a channel that has viewers or children; return the state of its path."""
         missing_frames.update_ranges(channel, now_s)
-        if channel.candidate is not None and channel.candidate.phase is Phase.STANDBY:
-            self._advance_standby(channel.candidate, now_s)
+        if channel.route.candidate is not None and channel.route.candidate.phase is Phase.STANDBY:
+            self._advance_standby(channel.route.candidate, now_s)
         _adopt_takeover(channel)
         self._close_obsolete_upstreams(channel, now_s)
         if channel.is_healthy:
@@ -350,19 +409,18 @@ class UpstreamManager:
         return state
 
     def get_deadline_s(self, channel: Channel, now_s: float) -> float:
-        deadlines_s = [
-            upstream.deadline_s for upstream in (channel.candidate, channel.previous) if upstream is not None
-        ]
-        if channel.candidate is not None and not channel.is_healthy:
-            deadlines_s.append(channel.candidate.probe_time_s)
-        if channel.candidate is not None and channel.candidate.phase in (Phase.READY, Phase.STANDBY):
+        route = channel.route
+        deadlines_s = [upstream.deadline_s for upstream in (route.candidate, route.previous) if upstream is not None]
+        if route.candidate is not None and not channel.is_healthy:
+            deadlines_s.append(route.candidate.probe_time_s)
+        if route.candidate is not None and route.candidate.phase in (Phase.READY, Phase.STANDBY):
             deadlines_s.append(now_s + timing.HEARTBEAT_INTERVAL_S)
-        if channel.is_shed or channel.is_held:
+        if route.is_shed or route.is_held:
             deadlines_s.append(now_s + timing.CHECK_INTERVAL_S)
         elif channel.missing_ranges:
             deadlines_s += [now_s + timing.SUSPICION_TIMEOUT_S, *(each.deadline_s for each in channel.missing_ranges)]
-        if channel.retry_time_s > now_s:
-            deadlines_s.append(channel.retry_time_s)
+        if route.retry_time_s > now_s:
+            deadlines_s.append(route.retry_time_s)
         return min(deadlines_s, default=math.inf)
 
     def _handle_answer(self, upstream: Upstream, answer: Ready | Grant | Refuse) -> None:
@@ -377,12 +435,10 @@ class UpstreamManager:
         elif (
             answer.admission_state is AdmissionState.ABOVE_CAPACITY
             and upstream.is_repair
-            and upstream.channel.loss_time_s is not None
+            and upstream.channel.route.loss_time_s is not None
         ):
-            refusal = upstream.channel.overload = upstream.channel.overload or admission_probes.describe_probe(
-                self._node
-            )
-            self.fail_upstream(upstream, refusal)
+            refusal = upstream.channel.route.overload or admission_probes.describe_probe(self._node)
+            self.fail_overloaded_upstream(upstream, refusal)
         elif upstream.kind is RequestKind.MOVE and upstream.channel.is_healthy and _is_outdated(upstream):
             self.close_upstream(upstream)
         else:
@@ -419,47 +475,47 @@ class UpstreamManager:
                 node.avoid_link(upstream.link, timing.AVOIDANCE_DURATION_S)
             name = node.get_node_name(upstream.link.source)
             self.fail_upstream(upstream, Refusal("unreachable", f"the path through {name} does not carry the channel"))
-        elif channel.active is not None:  # No parent has a lower watermark, so no descendant has a higher one.
-            channel.watermark = max(channel.watermark, min(channel.active.watermark, upstream.watermark))
+        elif channel.route.active is not None:  # No parent has a lower watermark, so no descendant has a higher one.
+            channel.raise_watermark(min(channel.route.active.watermark, upstream.watermark))
 
     def _activate_upstream(self, upstream: Upstream, grant: Grant) -> None:
         node, channel, now_s = self._node, upstream.channel, self._node.clock()
+        route, viewers = channel.route, channel.viewers
         upstream.phase, upstream.standby = Phase.GRANTED, None
         self._adopt_slowness(upstream, grant.is_slow)
-        channel.active, channel.previous, channel.candidate = upstream, channel.active, None
-        if (previous := channel.previous) is not None:
+        route.active, route.previous, route.candidate = upstream, route.active, None
+        if (previous := route.previous) is not None:
             overlap_s = timing.GAP_TIMEOUT_S if upstream.is_repair else timing.OVERLAP_DURATION_S
             previous.deadline_s = now_s + overlap_s
             upstream.overlap_sequence = max(channel.buffer, default=previous.grant_sequence) + 1
-        if channel.previous is not None and channel.previous.is_healthy:
+        if route.previous is not None and route.previous.is_healthy:
             frames.receive_keepalive(node, upstream, grant.state)  # It may have overtaken its copy on the old path.
         else:
             frames.receive_channel_state(upstream, grant.state)
         channel.buffer.note_keyframe(grant.keyframe_sequence)
         channel.buffer.parent_retained_range = grant.retained_range
         channel.buffer.parent_expiry_history = decode_history(grant.expiry_ages, now_s)
-        if channel.listener is None and not channel.queues:  # No stream lacks the frames before the grant.
+        if viewers.listener is None and not channel.children.queues:  # No stream lacks the frames before the grant.
             channel.buffer.take_new_holes()
         if previous is None or not previous.is_healthy:
-            is_repetition = channel.has_missed_failover or self._is_late_failover(channel, grant)
+            is_repetition = route.has_missed_failover or self._is_late_failover(channel, grant)
             definition = node.plan.directory.channels[channel.index]
             replay_limit = select_first_sequence(channel, definition, grant) if is_repetition else grant.replay_limit
-            channel.has_missed_failover = channel.was_live_at_failover = False
+            route.has_missed_failover = route.was_live_at_failover = False
             channel.buffer.abandon_frames_before(replay_limit)
             replays.forward_replay_limit(node, channel)
-        channel.tried_parents.clear()
-        channel.retry_time_s, channel.retry_count = now_s + timing.OVERLAP_DURATION_S, 0
-        if upstream.link.source == channel.parents[0]:
-            channel.retry_time_s = 0.0
+        route.tried_parents.clear()
+        route.retry_time_s, route.retry_count = now_s + timing.OVERLAP_DURATION_S, 0
+        if upstream.link.source == route.parents[0]:
+            route.retry_time_s = 0.0
         node.counters.repair_count += upstream.kind is RequestKind.REPAIR
-        node.counters.switchover_count += upstream.kind is RequestKind.MOVE and channel.previous is not None
-        if channel.watcher is not None and (channel.listener is None or channel.loss_time_s is not None):
-            channel.listener = channel.watcher
-            channel.listener.handle_grant(upstream.grant_sequence)
+        node.counters.switchover_count += upstream.kind is RequestKind.MOVE and route.previous is not None
+        if viewers.watcher is not None and (viewers.listener is None or route.loss_time_s is not None):
+            viewers.notify_grant(upstream.grant_sequence)
 
     def _is_late_failover(self, channel: Channel, grant: Grant) -> bool:
         """Return whether the new origin's first frames would be late for streams that the former one kept live."""
-        if not channel.was_live_at_failover:
+        if not channel.route.was_live_at_failover:
             return False
         plan, definition = self._node.plan, self._node.plan.directory.channels[channel.index]
         first_sequence = plan.get_assignment(channel.index).epoch << EPOCH_SHIFT
@@ -472,18 +528,18 @@ class UpstreamManager:
         if is_parent_path_slow:
             node.note_slow_path(upstream.channel, None if age_ms is None else now_s - age_ms / 1000)
         elif _is_gap_overdue(upstream.channel, now_s):
-            upstream.channel.late_repair_time_s = now_s
+            upstream.channel.slowdown.record_late_repair(now_s)
             node.note_slow_path(upstream.channel)
-        elif now_s < upstream.channel.late_repair_time_s + timing.PARENT_TIMEOUT_S:
+        elif now_s < upstream.channel.slowdown.late_repair_time_s + timing.PARENT_TIMEOUT_S:
             return
         elif not (link.is_slow(now_s) or link.capacity.is_lagging or node.overload.is_shortage_widespread(now_s)):
-            upstream.channel.slow_path_time_s = -math.inf
+            upstream.channel.slowdown.clear_slow_path()
 
     def _close_obsolete_upstreams(self, channel: Channel, now_s: float) -> None:
-        active, previous, candidate = channel.active, channel.previous, channel.candidate
+        active, previous, candidate = channel.route.active, channel.route.previous, channel.route.candidate
         if candidate is not None and now_s >= candidate.deadline_s and candidate.link.capacity.is_lagging:
-            channel.overload = admission_probes.describe_shortage(self._node, candidate.link, candidate.link.capacity)
-            self.fail_upstream(candidate, channel.overload)
+            refusal = admission_probes.describe_shortage(self._node, candidate.link, candidate.link.capacity)
+            self.fail_overloaded_upstream(candidate, refusal)
         elif candidate is not None and (candidate.link.is_silent or now_s >= candidate.deadline_s):
             name = self._node.get_node_name(candidate.link.source)
             self.fail_upstream(candidate, Refusal("unreachable", f"{name} did not answer {self._node.plan.name}"))
@@ -500,7 +556,7 @@ class UpstreamManager:
             or now_s >= previous.deadline_s
             or not active.is_healthy
             # A suspected parent may still deliver the missing frames, but a relay must not stay frozen for them.
-            or (not previous.is_healthy and channel.downstreams)
+            or (not previous.is_healthy and channel.children.downstreams)
             or previous.notified_state is PathState.FAILED  # It may need this node as its parent.
         ):
             self.close_upstream(previous)
@@ -510,26 +566,29 @@ class UpstreamManager:
 
         A move also yields to that parent's repair, which the node's frozen watermark would delay.
         """
-        downstream = candidate.channel.waiting_downstreams.get(candidate.link.source)
+        downstream = candidate.channel.children.waiting_downstreams.get(candidate.link.source)
         if downstream is None or downstream.kind is RequestKind.MOVE:
             return False
         is_yielding = candidate.kind is RequestKind.MOVE and downstream.kind is RequestKind.REPAIR
         return is_yielding or not candidate.channel.is_healthy
 
     def _record_recovery(self, channel: Channel, now_s: float) -> None:
-        assert channel.active is not None
-        if channel.loss_time_s is not None:
-            channel.retry_count = 0  # The failed repairs must not lengthen the backoff of a move.
-            if channel.candidate is not None:
-                channel.candidate.probe_time_s = now_s + timing.CYCLE_PROBE_INTERVAL_S
-        channel.last_parent = channel.active.link.source
-        channel.loss_time_s = channel.refusal = channel.notified_refusal = channel.overload = None
-        channel.is_blocked = channel.is_shed = channel.is_held = False
+        route = channel.route
+        assert route.active is not None
+        if route.loss_time_s is not None:
+            route.retry_count = 0  # The failed repairs must not lengthen the backoff of a move.
+            if route.candidate is not None:
+                route.candidate.probe_time_s = now_s + timing.CYCLE_PROBE_INTERVAL_S
+        route.last_parent = route.active.link.source
+        channel.viewers.clear_refusal()
+        route.loss_time_s = route.refusal = route.overload = None
+        route.is_blocked = route.is_shed = route.is_held = False
 
     def _advance_move(self, channel: Channel, now_s: float) -> None:
-        node, candidate = self._node, channel.candidate
-        assert channel.active is not None
-        primary, is_late = channel.parents[0], check_path_delay(node, channel) is not None
+        route = channel.route
+        node, candidate = self._node, route.candidate
+        assert route.active is not None
+        primary, is_late = route.parents[0], check_path_delay(node, channel) is not None
         if candidate is not None:
             if candidate.kind is RequestKind.MOVE and candidate.link.source == primary and not _is_outdated(candidate):
                 if candidate.phase is Phase.READY:
@@ -541,29 +600,30 @@ class UpstreamManager:
         if is_late:
             self._repair_late_path(channel, now_s)
             return
-        if channel.tried_parents:
-            channel.tried_parents.clear()
+        if route.tried_parents:
+            route.tried_parents.clear()
             # The frames that a catch-up lacks are about to expire at the new parent.
             max_delay_s = timing.MAX_RETRY_DELAY_S if channel.is_behind_origin else timing.AVOIDANCE_DURATION_S
             self._schedule_retry(channel, now_s, max_delay_s)
-        if channel.active.link.source == primary or channel.previous is not None or now_s < channel.retry_time_s:
+        if route.active.link.source == primary or route.previous is not None or now_s < route.retry_time_s:
             return
         link = get_usable_link(node, channel, primary)
-        if (delay_s := self._compute_move_delay_s(channel.active, now_s)) > 0:
-            channel.retry_time_s = now_s + delay_s
+        if (delay_s := self._compute_move_delay_s(route.active, now_s)) > 0:
+            route.retry_time_s = now_s + delay_s
         elif link is not None:
-            channel.move_parent, channel.move_time_s = primary, now_s
+            route.move_parent, route.move_time_s = primary, now_s
             self._open_upstream(channel, link, Demand(RequestKind.MOVE, 0, False), now_s)
 
     def _repair_late_path(self, channel: Channel, now_s: float) -> None:
         """Ask the other parents before a path that exceeds the delay bound is revoked. Each grant checks that bound."""
-        channel.retry_time_s = min(channel.retry_time_s, now_s + timing.OVERLAP_DURATION_S)
-        if channel.previous is not None or now_s < channel.retry_time_s:
+        route = channel.route
+        route.retry_time_s = min(route.retry_time_s, now_s + timing.OVERLAP_DURATION_S)
+        if route.previous is not None or now_s < route.retry_time_s:
             return
         if (link := select_parent_for_late_path(self._node, channel)) is not None:
             self._open_upstream(channel, link, Demand(RequestKind.REPAIR, 0, True), now_s)
         else:
-            channel.tried_parents.clear()
+            route.tried_parents.clear()
             self._schedule_retry(channel, now_s, timing.MAX_RETRY_DELAY_S)
 
     def _is_repair_required(self, candidate: Upstream, now_s: float) -> bool:
@@ -575,15 +635,15 @@ class UpstreamManager:
         channel = candidate.channel
         return (
             candidate.kind is RequestKind.REPAIR
-            and candidate.link.source == channel.parents[1]
+            and candidate.link.source == channel.route.parents[1]
             and now_s > self._node.epoch_time_s + timing.OVERLAP_DURATION_S
-            and (not channel.downstreams or now_s < candidate.probe_time_s)
+            and (not channel.children.downstreams or now_s < candidate.probe_time_s)
             and missing_frames.is_frame_missing(channel, OPEN_END)
         )
 
     def _compute_move_delay_s(self, active: Upstream, now_s: float) -> float:
         """Return how long the channel waits before it moves to its primary parent, which doubles its load at first."""
-        channel, link = active.channel, self._node.incoming_links.get(active.channel.parents[0])
+        channel, link = active.channel, self._node.incoming_links.get(active.channel.route.parents[0])
         if link is None:
             return 0.0
         if link.is_avoided(now_s) and not active.link.is_avoided(now_s):
@@ -594,39 +654,40 @@ class UpstreamManager:
         is_replaying = missing_frames.is_frame_missing(channel, active.grant_sequence, Purpose.KEYFRAME)
         is_replaying &= not channel.is_path_slow(now_s)
         # The backup link has the rate for the replay.
-        return timing.MIN_RETRY_DELAY_S if is_replaying and active.link.source == channel.parents[1] else 0.0
+        return timing.MIN_RETRY_DELAY_S if is_replaying and active.link.source == channel.route.parents[1] else 0.0
 
     def _advance_acquisition(self, channel: Channel, now_s: float) -> PathState:
-        node, active = self._node, channel.active
+        route = channel.route
+        node, active = self._node, route.active
         demand = compute_demand(channel)
-        if channel.loss_time_s is None and channel.last_parent != NO_NODE:
-            channel.loss_time_s, deadline_s = now_s, now_s + timing.REPAIR_DURATION_S
-            _record_failure_time(channel, node.incoming_links.get(channel.last_parent), now_s)
+        if route.loss_time_s is None and route.last_parent != NO_NODE:
+            route.loss_time_s, deadline_s = now_s, now_s + timing.REPAIR_DURATION_S
+            _record_failure_time(channel, node.incoming_links.get(route.last_parent), now_s)
             lost_range = FrameRange(channel.buffer.last_sequence + 1, OPEN_END, Purpose.LIVE, deadline_s)
             missing_frames.require_frames(channel, lost_range, now_s)
             self.allow_retry(channel)
             if not demand.requires_backup:
-                self._probe_link(node.incoming_links.get(channel.parents[1]), now_s)
+                self._probe_link(node.incoming_links.get(route.parents[1]), now_s)
         # A new round would abandon a pending request to a deputy or a bypass, for parents that have just failed.
-        is_retry_due = channel.is_blocked and channel.candidate is None and 0 < channel.retry_time_s <= now_s
-        if demand.kind > channel.request_kind or is_retry_due:
-            channel.tried_parents.clear()
-            channel.retry_time_s = 0.0
-        channel.request_kind = demand.kind
-        candidate = channel.candidate
+        is_retry_due = route.is_blocked and route.candidate is None and 0 < route.retry_time_s <= now_s
+        if demand.kind > route.request_kind or is_retry_due:
+            route.tried_parents.clear()
+            route.retry_time_s = 0.0
+        route.request_kind = demand.kind
+        candidate = route.candidate
         if candidate is not None and self._is_candidate_obsolete(candidate, demand):
             self.close_upstream(candidate)
         elif candidate is not None and candidate.phase is Phase.READY:
             self._subscribe_if_timely(candidate, demand.hop_count, now_s)
         elif candidate is not None and now_s >= candidate.probe_time_s:
             candidate.probe_time_s = now_s + timing.CYCLE_PROBE_INTERVAL_S
-            if channel.downstreams:
+            if channel.children.downstreams:
                 self._send_cycle_probe(candidate)
         is_repaired_above = _is_repaired_above(channel, demand)
-        if channel.candidate is None and not is_repaired_above:
+        if route.candidate is None and not is_repaired_above:
             self._request_channel(channel, demand, now_s)
         self._update_demand(channel, demand)
-        if channel.candidate is not None or is_repaired_above:
+        if route.candidate is not None or is_repaired_above:
             return PathState.LOST
         if active is not None and active.is_leaving:
             # Without a request of its own, the node waits for its children to leave or to depend on it.
@@ -639,15 +700,16 @@ class UpstreamManager:
         return PathState.FAILED if is_failed else PathState.LOST
 
     def _request_channel(self, channel: Channel, demand: Demand, now_s: float) -> None:
+        route = channel.route
         node, overload = self._node, None
         link = select_parent(node, channel, demand)
         if link is not None and (is_new_load(channel) or channel.is_path_slow(now_s)):
             overload = admission_probes.check_admission(node, channel, link, demand.kind, now_s)
             if overload and (other_link := self._find_other_repair_link(channel, demand, link, now_s)):
                 link, overload = other_link, None
-        if link is not None and not (channel.is_shed or channel.tried_parents):  # A new round of requests starts.
-            channel.refusal, channel.overload = channel.overload or channel.refusal, None
-        channel.overload, channel.is_held = channel.overload or overload, overload is not None
+        if link is not None and not (route.is_shed or route.tried_parents):  # A new round of requests starts.
+            route.refusal, route.overload = route.overload or route.refusal, None
+        route.overload, route.is_held = route.overload or overload, overload is not None
         if link is not None and overload is None:
             if demand.kind is RequestKind.JOIN and is_replacing_failed_relay(node, channel, link.source):
                 demand = demand._replace(kind=RequestKind.REPAIR)
@@ -678,44 +740,40 @@ class UpstreamManager:
         if candidate.kind is RequestKind.MOVE and demand.kind is not RequestKind.MOVE:
             return not _is_repaired_above(candidate.channel, demand)  # Then no repair would take its place.
         source, channel = candidate.link.source, candidate.channel
-        if source in channel.parents or (candidate.is_repair and is_epoch_overdue(self._node, channel)):
+        if source in channel.route.parents or (candidate.is_repair and is_epoch_overdue(self._node, channel)):
             return False
         if candidate.kind is RequestKind.JOIN and source in find_substitute_relays(self._node, channel):
             return False
-        has_usable_parent = any(get_usable_link(self._node, channel, parent) for parent in channel.parents)
+        has_usable_parent = any(get_usable_link(self._node, channel, parent) for parent in channel.route.parents)
         if candidate.is_repair and not has_usable_parent:
             return False
         return source not in find_fallback_parents(self._node, channel)
 
     def _block_channel(self, channel: Channel, now_s: float) -> None:
+        route = channel.route
         node = self._node
-        if channel.retry_time_s <= now_s:
+        if route.retry_time_s <= now_s:
             # After a heal, each estimator on the path admits probes in steps, and a request must pass all in time.
-            is_urgent = channel.overload is not None and channel.loss_time_s is None and channel.retry_count < 5
+            is_urgent = route.overload is not None and route.loss_time_s is None and route.retry_count < 5
             # Each epoch permits a retry. Without epochs, the backoff would outlast the streams that wait.
-            is_urgent |= is_epoch_overdue(node, channel) and not (channel.overload or channel.is_path_slow(now_s))
+            is_urgent |= is_epoch_overdue(node, channel) and not (route.overload or channel.is_path_slow(now_s))
             self._schedule_retry(channel, now_s, timing.MAX_RETRY_DELAY_S / (2 if is_urgent else 1))
-            if (
-                channel.loss_time_s
-                and channel.refusal
-                and channel.refusal.reason == "capacity"
-                and not channel.overload
-            ):
+            if route.loss_time_s and route.refusal and route.refusal.reason == "capacity" and not route.overload:
                 # Rate may become free at any time, so the last moments of the streams have a retry at each check.
-                start_s = channel.loss_time_s + timing.REPAIR_DURATION_S
-                if now_s < channel.loss_time_s + timing.GAP_TIMEOUT_S:
-                    channel.retry_time_s = min(channel.retry_time_s, max(start_s, now_s + timing.CHECK_INTERVAL_S / 2))
-        if not channel.is_blocked and channel.watcher is not None and channel.overload is None:
+                start_s = route.loss_time_s + timing.REPAIR_DURATION_S
+                if now_s < route.loss_time_s + timing.GAP_TIMEOUT_S:
+                    route.retry_time_s = min(route.retry_time_s, max(start_s, now_s + timing.CHECK_INTERVAL_S / 2))
+        if not route.is_blocked and channel.viewers.watcher is not None and route.overload is None:
             node.report_callback()
-        channel.is_blocked = True
-        if channel.refusal is None:
+        route.is_blocked = True
+        if route.refusal is None:
             message = f"{node.plan.name} has no reachable parent with a reservation in epoch {node.plan.epoch}"
-            channel.refusal = Refusal("unreachable", message)
+            route.refusal = Refusal("unreachable", message)
 
     def _schedule_retry(self, channel: Channel, now_s: float, max_delay_s: float) -> None:
-        delay_s = min(max_delay_s, timing.MIN_RETRY_DELAY_S * 2 ** min(channel.retry_count, 16))
-        channel.retry_time_s = now_s + delay_s * self._node.generator.uniform(0.75, 1.25)
-        channel.retry_count += 1
+        delay_s = min(max_delay_s, timing.MIN_RETRY_DELAY_S * 2 ** min(channel.route.retry_count, 16))
+        channel.route.retry_time_s = now_s + delay_s * self._node.generator.uniform(0.75, 1.25)
+        channel.route.retry_count += 1
 
     def _open_upstream(self, channel: Channel, link: IncomingLink, demand: Demand, now_s: float) -> None:
         node = self._node
@@ -726,7 +784,7 @@ class UpstreamManager:
         self._subscription_id += 1
         deadline_s = now_s + timing.PREPARE_TIMEOUT_S + self._compute_extra_timeout_s(channel, link)
         upstream = Upstream(channel, link, self._subscription_id, demand.kind, Phase.PREPARING, deadline_s)
-        channel.candidate = link.upstreams[channel.index] = upstream
+        channel.route.candidate = link.upstreams[channel.index] = upstream
         upstream.rate_kbps = node.plan.get_descriptor(channel.index).mean_kbps
         admission_probes.add_upstream(node, upstream, now_s)
         if demand.kind is RequestKind.MOVE:
@@ -734,14 +792,14 @@ class UpstreamManager:
                 node.send_to_parent(link, Ping(int(now_s * 1000)))
             prepare = Prepare(channel.index, upstream.subscription_id, demand.hop_count, node.plan.epoch or 0)
             prepare.is_behind_origin = upstream.is_behind_origin = channel.is_behind_origin
-            prepare.next_sequence, prepare.has_takeover = _find_next_sequence(upstream), channel.has_takeover
+            prepare.next_sequence, prepare.has_takeover = _find_next_sequence(upstream), channel.catch_up.has_takeover
             if not channel.buffer.last_sequence:  # It has no stream that a parent's lag would delay.
                 prepare.is_behind_origin = prepare.next_sequence is not None
             node.send_to_parent(link, prepare)
         else:
             upstream.has_alternative = has_alternative(node, channel, link.source, demand)
             self._send_subscribe(upstream, demand.hop_count, now_s)
-            if demand.kind is RequestKind.REPAIR and channel.downstreams and requires_fallback(node, channel):
+            if demand.kind is RequestKind.REPAIR and channel.children.downstreams and requires_fallback(node, channel):
                 self._send_cycle_probe(upstream)
 
     def _subscribe_if_timely(self, upstream: Upstream, hop_count: int, now_s: float) -> None:
@@ -759,13 +817,13 @@ class UpstreamManager:
         timeout_s = timing.PARENT_TIMEOUT_S + self._compute_extra_timeout_s(channel, upstream.link)
         upstream.phase, upstream.deadline_s = Phase.PENDING, now_s + timeout_s
         upstream.probe_time_s = now_s + timing.CYCLE_PROBE_INTERVAL_S
-        is_backup = upstream.link.source == channel.parents[1]
+        is_backup = upstream.link.source == channel.route.parents[1]
         fields = upstream.subscription_id, hop_count, upstream.kind, is_backup, upstream.has_alternative
         upstream.viewer_count = channel.total_viewer_count
         name = self._node.plan.directory.channels[channel.index].name
         subscribe = Subscribe(channel.index, *fields, channel.watermark, upstream.viewer_count, name)
         upstream.is_behind_origin = channel.is_behind_origin
-        subscribe.next_sequence, subscribe.has_takeover = _find_next_sequence(upstream), channel.has_takeover
+        subscribe.next_sequence, subscribe.has_takeover = _find_next_sequence(upstream), channel.catch_up.has_takeover
         subscribe.next_offset = frames.get_forwarded_size(channel) if subscribe.next_sequence else 0
         subscribe.is_admission_probe = bool(upstream.admission_state)
         subscribe.follows_shed_repair = upstream.kind is RequestKind.JOIN and self._has_shed_repair(channel)
@@ -775,7 +833,7 @@ class UpstreamManager:
         """Return whether an overload has ended a repair here or below, and no epoch can give its retry a route."""
         node = self._node
         was_shed = not node.has_leader and node.shed_repair_epochs.get(channel.index) == node.plan.epoch
-        return was_shed or any(each.follows_shed_repair for each in channel.waiting_downstreams.values())
+        return was_shed or any(each.follows_shed_repair for each in channel.children.waiting_downstreams.values())
 
     def _compute_extra_timeout_s(self, channel: Channel, link: IncomingLink) -> float:
         """Return how much longer than with the default bound a request may take: to the origin, or for a handshake."""
@@ -796,8 +854,9 @@ class UpstreamManager:
 
 def _is_gap_overdue(channel: Channel, now_s: float) -> bool:
     """Return whether a shortage that began over 2 s ago has interrupted `channel` for too long for a replay."""
-    if channel.loss_time_s is None or channel.slowdown_deadline_s < math.inf:
+    route = channel.route
+    if route.loss_time_s is None or channel.slowdown.deadline_s < math.inf:
         return False
-    has_shortage = any(each and each.reason == "capacity" for each in (channel.overload, channel.refusal))
-    replay_end_s = channel.loss_time_s + timing.REPAIR_DURATION_S - timing.OVERLAP_DURATION_S
+    has_shortage = any(each and each.reason == "capacity" for each in (route.overload, route.refusal))
+    replay_end_s = route.loss_time_s + timing.REPAIR_DURATION_S - timing.OVERLAP_DURATION_S
     return has_shortage and channel.is_path_slow(now_s) and now_s > replay_end_s
