@@ -165,7 +165,7 @@ class DataPlane(Protocol):
         """Return `ViewerLoad.get_signed_share` of `node`, or None if it is not ready or silent on its data address."""
 
     async def reserve_viewer_capacity(self, node: int, channel: int, timeout_s: float) -> bool | None:
-        """Return `ViewerLoad.reserve_capacity` of `node`, or None if it is silent. Earlier releases reserve nothing."""
+        """Return `ViewerLoad.reserve_capacity` of `node`, or None if it is silent."""
 
     # Viewers. These methods require `is_ready`.
 
@@ -217,7 +217,7 @@ class DataPlane(Protocol):
     def get_origin_clocks(self, channel: int) -> OriginClocks:
         """Return a live view, which is valid until `unwatch_channel`."""
 
-    def get_handover_time_s(self, channel: int) -> float:
+    def get_switchover_time_s(self, channel: int) -> float:
         """Return when the node learned that the former origin stops. The assignment must have a `last_sequence`."""
 
     def request_replay(self, channel: int, first_sequence: int, purpose: Purpose) -> None:

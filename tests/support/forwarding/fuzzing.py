@@ -38,7 +38,7 @@ def draw_message(generator: random.Random, is_from_parent: bool, identifier: int
             channel, [wire.RequestedRange(draw_counter(), draw_counter(), each, 10_000) for each in Purpose]
         ),
         wire.Unsubscribe(channel),
-        wire.CycleProbe(channel, draw_counter(), draw_counter()),
+        wire.CycleProbe(channel, draw_counter(), draw_counter(), is_set, draw_counter()),
         wire.Ping(draw_counter(), draw_counter()),
         wire.LagReport(generator.choice((0, 10_000)), is_set),
     ]
@@ -53,6 +53,8 @@ def draw_message(generator: random.Random, is_from_parent: bool, identifier: int
             channel, generator.choice(list(wire.PathState)), draw_counter(), draw_counter(), generator.choice((0, 1e9))
         ),
         wire.ReplayLimit(channel, draw_counter()),
+        wire.PacingNotice(channel, draw_counter(), draw_counter(), generator.choice((0, wire.MAX_RATE_KBPS)), is_set),
+        wire.IngestTimeNotice(channel, {draw_counter(): draw_counter()}),
         wire.Heartbeat(is_set, draw_counter(), generator.choice((0, 10_000)), is_set, draw_counter()),
     ]
     message = generator.choice(parent_messages if is_from_parent != (generator.random() < 0.02) else child_messages)

@@ -214,7 +214,7 @@ class ForwardingCore:
     def get_origin_clocks(self, channel: int) -> OriginClocks:
         return self.state.channels[channel].clocks
 
-    def get_handover_time_s(self, channel: int) -> float:
+    def get_switchover_time_s(self, channel: int) -> float:
         return self._origin_change_times_s.get(channel, self.state.clock())
 
     def request_replay(self, channel: int, first_sequence: int, purpose: Purpose) -> None:

@@ -35,18 +35,15 @@ from relaytree.node.core.wire import (
     MAX_VIEWER_COUNT,
     AdmissionState,
     ChildMessage,
-    ClockNotice,
     Grant,
     Heartbeat,
-    Keepalive,
     LagReport,
     ParentMessage,
-    PathNotice,
     PathState,
     Ping,
     Prepare,
-    ReplayLimit,
     RequestKind,
+    StreamMessage,
     Subscribe,
     encode_message,
 )
@@ -236,7 +233,7 @@ class Standby:
     timely_start_s: float  # Since then, the new path has reached every checkpoint in time.
     checkpoint_time_s: float
     checkpoint_sequence: int = 0  # The last frame of the old path at that time.
-    messages: list[bytes | Keepalive | PathNotice | ReplayLimit | ClockNotice] = field(default_factory=list)
+    messages: list[bytes | StreamMessage] = field(default_factory=list)
 
 
 @dataclass(slots=True, eq=False)

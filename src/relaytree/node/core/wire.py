@@ -175,10 +175,17 @@ class Keepalive(Message, tag=7):
     is_failover_overdue: bool = False  # The channel is silent although one of its origins has a publisher.
     requested_kbps: Annotated[int, msgspec.Meta(ge=0, le=MAX_RATE_KBPS)] = 0  # Above the mean, for a catch-up.
     kind: KeepaliveKind = KeepaliveKind.IDLE
-    # Set in a pacing notice (`forwarding.paced_subscriptions`). Its counters are 0, so an earlier release ignores it.
-    wait_ms: Counter | None = None
-    lag_ms: Counter = 0
     send_time_ms: SignedTime = 0  # When the origin sent it, on the parent's monotonic clock.
+
+
+class PacingNotice(Message, tag=15):
+    """The `PacingState` of the messages that follow on a subscription."""
+
+    channel: ChannelIndex
+    wait_ms: Counter
+    lag_ms: Counter
+    requested_kbps: Annotated[int, msgspec.Meta(ge=0, le=MAX_RATE_KBPS)]
+    is_idle: bool  # No frame or keepalive has left the parent's queue for a keepalive interval.
 
 
 class Grant(Message, tag=8):
@@ -226,9 +233,14 @@ class ReplayLimit(Message, tag=11):
     channel: ChannelIndex
     first_sequence: Counter
     retained_range: SequenceRange | None = None  # Frames below `first_sequence` that a resume can still request.
-    # By sequence number and on the parent's clock, of the first frames of resumes. Then `first_sequence` is 0.
-    ingest_times_us: dict[Counter, int] | None = None
     expiry_ages: ExpiryAges | None = None  # They show whether a resume was still buffered at its request.
+
+
+class IngestTimeNotice(Message, tag=16):
+    """Precedes the first frames of resumes."""
+
+    channel: ChannelIndex
+    times_us: dict[Counter, int]  # By sequence number, on the parent's clock.
 
 
 class ClockNotice(Message, tag=27):
@@ -250,16 +262,17 @@ class CycleProbe(Message, tag=14):
     channel: ChannelIndex
     initiator: Counter
     hop_count: Counter
-    has_alternative: bool = False  # `initiator` can leave the cycle for another parent.
-    subscription_id: int | None = None  # Of the request of `initiator`. Earlier releases do not pass it on.
+    has_alternative: bool  # `initiator` can leave the cycle for another parent.
+    subscription_id: Counter  # Of the request of `initiator`.
 
 
 ChildMessage: TypeAlias = (
     Prepare | Subscribe | UpdateDemand | RequestFrames | Unsubscribe | Ping | LagReport | CycleProbe
 )
-ParentMessage: TypeAlias = (
-    Ready | Keepalive | Grant | AdmissionNotice | Refuse | PathNotice | ReplayLimit | ClockNotice | Heartbeat
-)
+# These apply only to a granted subscription, in order with its frames.
+StreamMessage: TypeAlias = Keepalive | PacingNotice | PathNotice | ReplayLimit | IngestTimeNotice | ClockNotice
+ChannelMessage: TypeAlias = Ready | Grant | AdmissionNotice | Refuse | StreamMessage
+ParentMessage: TypeAlias = ChannelMessage | Heartbeat
 
 _encoder = msgspec.msgpack.Encoder()
 _child_decoder: msgspec.msgpack.Decoder[ChildMessage] = msgspec.msgpack.Decoder(ChildMessage)

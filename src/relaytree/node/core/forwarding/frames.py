@@ -19,6 +19,7 @@ from relaytree.node.core.wire import (
     Keepalive,
     KeepaliveKind,
     MessageKind,
+    PacingNotice,
     encode_fragment,
     replace_watermark,
 )
@@ -99,7 +100,7 @@ def receive_fragment(node: NodeState, upstream: Upstream, fragment: bytes) -> No
     partial, frame = channel.assembler.add_fragment(fragment)
     if fragment[0] != MessageKind.LIVE_FRAGMENT:
         if frame is not None:
-            receive_background_frame(node, channel, frame)
+            receive_replayed_frame(node, channel, frame)
     elif frame is not None:
         receive_live_frame(node, upstream, frame, partial)
     elif partial is not None:
@@ -150,7 +151,7 @@ def receive_live_frame(node: NodeState, upstream: Upstream, frame: Buffer, parti
         forward_live_frame(channel, sequence, frame, partial)
 
 
-def receive_background_frame(node: NodeState, channel: Channel, frame: Buffer) -> None:
+def receive_replayed_frame(node: NodeState, channel: Channel, frame: Buffer) -> None:
     """Take a low-priority frame. Its watermark is not the sender's, and does not raise this node's."""
     _, _, _, flags, _, sequence = _unpack_header(frame)
     if _store_frame(node, channel, sequence, frame, flags):
@@ -212,14 +213,15 @@ def receive_channel_state(upstream: Upstream, state: Keepalive) -> bool:
     return True
 
 
-def receive_keepalive(node: NodeState, upstream: Upstream, keepalive: Keepalive) -> None:
-    channel = upstream.channel
+def _update_unsteady_channel(node: NodeState, channel: Channel) -> None:
     if not channel.is_steady or channel.index in node.plan.former_trees:
         node.mark_changed(channel)
-    if keepalive.wait_ms is not None:
-        state = PacingState(keepalive.wait_ms, keepalive.lag_ms, keepalive.requested_kbps)
-        _receive_pacing_notice(node, upstream, state, keepalive.kind is KeepaliveKind.IDLE)
-    elif receive_channel_state(upstream, keepalive):
+
+
+def receive_keepalive(node: NodeState, upstream: Upstream, keepalive: Keepalive) -> None:
+    channel = upstream.channel
+    _update_unsteady_channel(node, channel)
+    if receive_channel_state(upstream, keepalive):
         keepalive = msgspec.structs.replace(keepalive, watermark=channel.watermark)
         keepalive.send_time_ms = channel.stream.keepalive_time_ms
         if channel.pacing_state.is_delayed:  # The origin's request may have waited in a queue.
@@ -229,8 +231,9 @@ def receive_keepalive(node: NodeState, upstream: Upstream, keepalive: Keepalive)
         forward_keepalive(node, channel, keepalive)
 
 
-def _receive_pacing_notice(node: NodeState, upstream: Upstream, state: PacingState, is_idle: bool) -> None:
-    channel = upstream.channel
+def receive_pacing_notice(node: NodeState, upstream: Upstream, notice: PacingNotice) -> None:
+    channel, state = upstream.channel, PacingState(notice.wait_ms, notice.lag_ms, notice.requested_kbps)
+    _update_unsteady_channel(node, channel)
     viewers = channel.viewers
     paced_subscriptions.collect_messages(channel, node.clock())
     was_behind_origin, upstream.pacing_state = channel.is_behind_origin, state
@@ -240,7 +243,7 @@ def _receive_pacing_notice(node: NodeState, upstream: Upstream, state: PacingSta
         spare_rates.record_poll(node, channel, state.requested_kbps, KeepaliveKind.CATCH_UP)
         if viewers.listener is not None:
             viewers.listener.set_pacing_wait(state.wait_ms)
-            if is_idle:
+            if notice.is_idle:
                 viewers.listener.handle_keepalive(
                     channel.buffer.last_sequence, channel.stream.has_publisher, node.clock()
                 )

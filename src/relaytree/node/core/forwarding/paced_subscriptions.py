@@ -20,9 +20,8 @@ from relaytree.node.core.forwarding.pacing import (
 from relaytree.node.core.links.shaper import LIVE_FRAGMENT_DURATION_S, SPARE_BYTES
 from relaytree.node.core.state import Channel, Downstream, NodeState, OutgoingLink
 from relaytree.node.core.wire import (
-    Keepalive,
-    KeepaliveKind,
     MessageKind,
+    PacingNotice,
     ReplayLimit,
     encode_message,
     is_end_of_frame,
@@ -177,10 +176,7 @@ def _send_notice(node: NodeState, downstream: Downstream, queue: PacedQueue, now
         queue.announced_state, queue.announcement_time_s = state, now_s
         if is_idle := bool(queue.messages) and now_s >= queue.progress_time_s + KEEPALIVE_INTERVAL_S:
             queue.progress_time_s = now_s
-        kind = KeepaliveKind.IDLE if is_idle else KeepaliveKind.CATCH_UP
-        notice = Keepalive(downstream.channel.index, 0, 0, 0, False, 0, kind=kind)
-        notice.wait_ms, notice.lag_ms, notice.requested_kbps = state
-        downstream.output_queue.append(encode_message(notice))
+        downstream.output_queue.append(encode_message(PacingNotice(downstream.channel.index, *state, is_idle)))
 
 
 def _check_timeout(node: NodeState, downstream: Downstream, queue: PacedQueue, now_s: float) -> bool:

@@ -6,8 +6,8 @@ from relaytree.model.rate_requests import Purpose
 from relaytree.node.core.buffers.expiry_history import decode_history, encode_history
 from relaytree.node.core.buffers.ranges import FrameRange
 from relaytree.node.core.links.deferred_frames import Deferral
-from relaytree.node.core.state import Channel, Downstream, NodeState, OutgoingLink
-from relaytree.node.core.wire import ReplayLimit, RequestKind
+from relaytree.node.core.state import Channel, Downstream, NodeState, OutgoingLink, Upstream
+from relaytree.node.core.wire import IngestTimeNotice, ReplayLimit, RequestKind
 from relaytree.node.interface import Buffer
 from relaytree.node.timing import MIN_RETRY_DELAY_S, RECOVERY_BOUND_S, REPAIR_DURATION_S, SUSPICION_TIMEOUT_S
 
@@ -84,22 +84,23 @@ def announce_origin_times(node: NodeState, downstream: Downstream, sequences: Se
     times_us = {sequence: time_us for sequence, time_us in buffer.announced_times_us.items() if sequence in sequences}
     times_us |= {sequence: read_time_us(buffer[sequence]) for sequence in sequences if sequence in buffer}
     if times_us:
-        node.send_to_child(downstream.link, ReplayLimit(downstream.channel.index, 0, ingest_times_us=times_us))
+        node.send_to_child(downstream.link, IngestTimeNotice(downstream.channel.index, times_us))
+
+
+def receive_ingest_times(node: NodeState, upstream: Upstream, notice: IngestTimeNotice) -> None:
+    channel = upstream.channel
+    for sequence, time_us in notice.times_us.items():
+        channel.buffer.announced_times_us[sequence] = time_us + 1000 * upstream.link.clock.offset_ms
+    for downstream in channel.get_granted_downstreams():
+        announce_origin_times(node, downstream, collect_resume_starts(downstream) & notice.times_us.keys())
 
 
 def receive_replay_limit(node: NodeState, channel: Channel, message: ReplayLimit) -> None:
-    if message.ingest_times_us is None:
-        channel.buffer.parent_retained_range = message.retained_range
-        channel.buffer.parent_expiry_history = decode_history(message.expiry_ages, node.clock())
-        channel.buffer.abandon_frames_before(message.first_sequence)
-        forward_replay_limit(node, channel)
-        node.mark_changed(channel)
-        return
-    assert channel.route.active is not None
-    for sequence, time_us in message.ingest_times_us.items():
-        channel.buffer.announced_times_us[sequence] = time_us + 1000 * channel.route.active.link.clock.offset_ms
-    for downstream in channel.get_granted_downstreams():
-        announce_origin_times(node, downstream, collect_resume_starts(downstream) & message.ingest_times_us.keys())
+    channel.buffer.parent_retained_range = message.retained_range
+    channel.buffer.parent_expiry_history = decode_history(message.expiry_ages, node.clock())
+    channel.buffer.abandon_frames_before(message.first_sequence)
+    forward_replay_limit(node, channel)
+    node.mark_changed(channel)
 
 
 def forward_replay_limit(node: NodeState, channel: Channel) -> None:

@@ -241,9 +241,9 @@ class Admission:
                     expiry_time_s = now_s - CHECK_INTERVAL_S - (replay_limit - sequence) * interval_s
                 final_sequence = self._data_plane.plan.get_assignment(self._channel).last_sequence
                 # The limit has passed it only because the new origin never had it. A higher limit shows that the new
-                # origin's first frame has expired, however late this node learned of the handover.
+                # origin's first frame has expired, however late this node learned of the switchover.
                 if sequence <= final_sequence == replay_limit - 1:
-                    final_expiry_s = self._data_plane.get_handover_time_s(self._channel) + REPLAY_DURATION_S
+                    final_expiry_s = self._data_plane.get_switchover_time_s(self._channel) + REPLAY_DURATION_S
                     expiry_time_s = max(expiry_time_s, final_expiry_s - (final_sequence - sequence) * interval_s)
                 viewer.was_expired_at_request = expiry_time_s <= viewer.arrival_time_s
             elif self._compute_age_s(first_sequence, is_extrapolated=False) > max_age_s:

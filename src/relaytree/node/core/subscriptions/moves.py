@@ -20,11 +20,10 @@ from relaytree.node.core.subscriptions.missing_frames import is_frame_missing
 from relaytree.node.core.subscriptions.revocation import check_path_delay
 from relaytree.node.core.wire import (
     FRAME_ROUTING_HEADER,
-    ClockNotice,
     Keepalive,
     PathNotice,
-    ReplayLimit,
     RequestKind,
+    StreamMessage,
     is_end_of_frame,
 )
 
@@ -51,18 +50,16 @@ def reserve_window(node: NodeState, upstream: Upstream, now_s: float) -> bool:
     return True
 
 
-def hold_message(upstream: Upstream, message: bytes | Keepalive | PathNotice | ReplayLimit | ClockNotice) -> None:
+def hold_message(upstream: Upstream, message: bytes | StreamMessage) -> None:
     """Keep a frame, a fragment or a control message of a standby, and record how far its path has delivered."""
     assert upstream.standby is not None
     upstream.standby.messages.append(message)
-    if isinstance(message, ReplayLimit | ClockNotice):
-        return
     if isinstance(message, Keepalive | PathNotice):
         watermark, sequence = message.watermark, message.last_sequence
-    else:
+    elif isinstance(message, bytes) and is_end_of_frame(message):
         _, _, watermark, _, _, sequence = FRAME_ROUTING_HEADER.unpack_from(message)
-        if not is_end_of_frame(message):
-            return
+    else:
+        return
     if isinstance(message, PathNotice):
         upstream.notified_state = message.state
     upstream.watermark = max(upstream.watermark, watermark)

@@ -45,20 +45,23 @@ from relaytree.node.core.subscriptions.revocation import check_path_delay
 from relaytree.node.core.wire import (
     AdmissionNotice,
     AdmissionState,
+    ChannelMessage,
     ClockNotice,
     CycleProbe,
     Grant,
+    IngestTimeNotice,
     Keepalive,
     LinkProtocolError,
     MessageKind,
+    PacingNotice,
     PathNotice,
     PathState,
     Ping,
     Prepare,
     Ready,
     Refuse,
-    ReplayLimit,
     RequestKind,
+    StreamMessage,
     Subscribe,
     Unsubscribe,
     UpdateDemand,
@@ -68,8 +71,6 @@ from relaytree.node.core.wire import (
 MAX_HOP_COUNT = 64
 # As a share of a channel's rate. Successive epochs change limits by less without any new route.
 _MIN_RAISE_SHARE = 0.05
-
-ChannelMessage = Ready | Keepalive | Grant | AdmissionNotice | Refuse | PathNotice | ReplayLimit | ClockNotice
 
 
 def _is_outdated(candidate: Upstream) -> bool:
@@ -151,6 +152,8 @@ class UpstreamManager:
             return
         elif isinstance(message, Keepalive):
             frames.receive_keepalive(self._node, upstream, message)
+        elif isinstance(message, PacingNotice):
+            frames.receive_pacing_notice(self._node, upstream, message)
         elif isinstance(message, PathNotice):
             upstream.notified_state, upstream.delay_ms = message.state, message.delay_ms
             upstream.excess_delay_ms = message.excess_delay_ms
@@ -167,7 +170,11 @@ class UpstreamManager:
         elif isinstance(message, ClockNotice):
             upstream.clock_offsets_ms = message.offsets_ms
             clock_notices.adopt_parent_offsets(self._node, upstream)
-        elif upstream is channel.route.active:
+        elif upstream is not channel.route.active:
+            return
+        elif isinstance(message, IngestTimeNotice):
+            replays.receive_ingest_times(self._node, upstream, message)
+        else:
             replays.receive_replay_limit(self._node, channel, message)
 
     def handle_cycle_probe(self, channel: Channel, probe: CycleProbe) -> None:
@@ -181,7 +188,7 @@ class UpstreamManager:
             return
         if probe.initiator != node.plan.index:
             self._send_cycle_probe(upstream, probe)
-        elif upstream is route.candidate and probe.subscription_id in (None, upstream.subscription_id):
+        elif upstream is route.candidate and probe.subscription_id == upstream.subscription_id:
             name = node.get_node_name(upstream.link.source)
             self.fail_upstream(upstream, Refusal("unreachable", f"{name} waits for {node.plan.name}"))
 
@@ -462,7 +469,7 @@ class UpstreamManager:
         if decision is moves.Decision.COMPLETE:
             self._activate_upstream(upstream, standby.grant)
             for message in standby.messages:
-                if isinstance(message, Keepalive | PathNotice | ReplayLimit | ClockNotice):
+                if isinstance(message, StreamMessage):
                     self.handle_message(upstream.link, message)
                 elif message[0] == MessageKind.FRAME:
                     frames.receive_live_frame(node, upstream, message)
