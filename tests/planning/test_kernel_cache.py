@@ -9,7 +9,7 @@ import pytest
 import relaytree
 
 ENTRY_SOURCE = """
-from relaytree.planning.jit.compilation import njit
+from relaytree.jit.compilation import njit
 from relaytree.planning import example_import
 
 @njit(cache=True)
@@ -36,7 +36,7 @@ def test_cached_kernel_is_compiled_again_only_after_an_edit_to_an_imported_file(
 
 
 CONSTANT_KERNEL_SOURCE = """
-from relaytree.planning.jit.compilation import njit
+from relaytree.jit.compilation import njit
 
 @njit(cache=True)
 def get_value():

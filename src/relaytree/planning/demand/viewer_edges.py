@@ -11,11 +11,11 @@ from typing import Any
 import numpy as np
 from numpy.typing import NDArray
 
+from relaytree.jit.compilation import njit
 from relaytree.model.node_plan import NO_NODE
 from relaytree.model.plan import VIEWER_EDGE_DTYPE, Plan, compute_home_edges
 from relaytree.model.steering import SMALL_CHANNEL_SHARE
 from relaytree.model.topology import Topology
-from relaytree.planning.jit.compilation import njit
 from relaytree.planning.jit.parallel import map_batches
 from relaytree.planning.tables.network import Network
 from relaytree.planning.tables.state import DRAINED, STANDBY, Positions, Records, create_dtype

@@ -1,1 +1,1 @@
-"""Compilation and execution of numba kernels."""
+"""Threads and prefetching for the kernels of the planner."""

@@ -8,7 +8,7 @@ from typing import Any, NamedTuple
 import numpy as np
 from numpy.typing import NDArray
 
-from relaytree.planning.jit.compilation import njit
+from relaytree.jit.compilation import njit
 from relaytree.planning.steiner.heap import compile_without_allocation
 
 NO_ARC = -1

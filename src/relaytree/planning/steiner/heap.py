@@ -9,7 +9,7 @@ from typing import Any, TypeVar, cast
 
 import numpy as np
 
-from relaytree.planning.jit.compilation import njit
+from relaytree.jit.compilation import njit
 
 # `key` and `item` are indexed by heap position, `position` by item.
 HEAP_DTYPE = np.dtype([("key", "f8"), ("item", "i8"), ("position", "i8")])

@@ -11,11 +11,11 @@ import numpy as np
 from numpy.typing import NDArray
 from scipy.sparse.csgraph import shortest_path
 
+from relaytree.jit.compilation import njit
 from relaytree.model.scenario import Scenario
 from relaytree.model.topology import Topology
 from relaytree.planning.bill import LinkPricing
 from relaytree.planning.demand.counts import count_by_site, iterate_watching_edge_counts
-from relaytree.planning.jit.compilation import njit
 from relaytree.planning.jit.parallel import map_batches
 from relaytree.planning.steiner.graph import Floats, Graph, create_graph
 from relaytree.planning.steiner.heap import HEAP_DTYPE, NOT_QUEUED, Heap, pop_item, push_item

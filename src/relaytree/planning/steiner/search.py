@@ -9,7 +9,7 @@ from typing import Any, NamedTuple
 import numpy as np
 from numpy.typing import NDArray
 
-from relaytree.planning.jit.compilation import njit
+from relaytree.jit.compilation import njit
 from relaytree.planning.steiner.graph import NO_ARC, SITE_STATE_DTYPE, TOLERANCE, Graph, SiteStates, Tree, index_tree
 from relaytree.planning.steiner.heap import (
     HEAP_DTYPE,

@@ -8,7 +8,7 @@ from typing import Any
 import numpy as np
 from numpy.typing import NDArray
 
-from relaytree.planning.jit.compilation import njit
+from relaytree.jit.compilation import njit
 from relaytree.planning.jit.parallel import map_batches
 from relaytree.planning.steiner.graph import (
     NO_ARC,

@@ -11,8 +11,8 @@ import numpy as np
 from numba.extending import register_jitable
 from numpy.typing import NDArray
 
+from relaytree.jit.compilation import njit
 from relaytree.model.sizing import LOAD_FIELDS, compute_queue_allowance_ms, compute_required_kbps
-from relaytree.planning.jit.compilation import njit
 
 _Function = TypeVar("_Function", bound=Callable[..., Any])
 

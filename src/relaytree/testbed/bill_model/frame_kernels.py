@@ -15,8 +15,8 @@ from typing import Any, NamedTuple
 import numpy as np
 from numpy.typing import NDArray
 
+from relaytree.jit.compilation import njit
 from relaytree.model.sizing import FRAME_OVERHEAD_BYTES, KBIT_PER_BYTE
-from relaytree.planning.jit.compilation import njit
 from relaytree.planning.jit.prefetch import prefetch
 from relaytree.testbed.bill_model.subscriptions import Overlay
 

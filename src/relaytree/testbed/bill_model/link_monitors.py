@@ -7,12 +7,12 @@ import numpy as np
 from numba.extending import register_jitable
 from numpy.typing import NDArray
 
+from relaytree.jit.compilation import njit
 from relaytree.model import link_floor
 from relaytree.model.link_floor import BIN_COUNT, BIN_DURATION_S, FLOOR_STATE_SIZE, WINDOW_S
 from relaytree.model.rate_requests import BACKLOG_STATE_SIZE, update_backlog_rate_kbps
 from relaytree.model.sizing import compute_required_kbps
 from relaytree.node.core.shortage.floors import MEASUREMENT_DELAY_S, MIN_INTERVAL_PER_CHANNEL_S
-from relaytree.planning.jit.compilation import njit
 from relaytree.planning.tables.state import size_link
 from relaytree.testbed.bill_model.frame_kernels import HEADER_SIZE, RELAY_SIZE, Playback
 from relaytree.testbed.bill_model.frames import FramePlayer

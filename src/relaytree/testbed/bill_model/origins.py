@@ -7,11 +7,11 @@ import numpy as np
 from numba.extending import register_jitable
 from numpy.typing import NDArray
 
+from relaytree.jit.compilation import njit
 from relaytree.model.meter import METER_FIELD_COUNT, create_meter, get_descriptor, record_frame
 from relaytree.model.records import MAX_FRAME_SIZE_BYTES
 from relaytree.model.sizing import FRAME_OVERHEAD_BYTES, KBIT_PER_BYTE, Descriptor
 from relaytree.model.topology import Channel
-from relaytree.planning.jit.compilation import njit
 from relaytree.planning.jit.parallel import map_blocks
 from relaytree.testbed.video.settings import VideoSettings
 from relaytree.testbed.video.streams import create_streams

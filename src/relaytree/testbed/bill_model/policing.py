@@ -5,10 +5,10 @@ from typing import Any
 import numpy as np
 from numpy.typing import NDArray
 
+from relaytree.jit.compilation import njit
 from relaytree.model.plan import Plan
 from relaytree.model.sizing import KBIT_PER_BYTE, RATE_MARGIN, Descriptor, compute_envelope
 from relaytree.node.core.forwarding.pacing import MAX_PUBLISHER_JITTER_S
-from relaytree.planning.jit.compilation import njit
 
 # The model of a catch-up: each frame waits this long for the epoch that raises its links, and for its transmission.
 EXCESS_DELAY_S = 0.4

@@ -11,6 +11,7 @@ import numpy as np
 from numba.extending import register_jitable
 from numpy.typing import NDArray
 
+from relaytree.jit.compilation import njit
 from relaytree.model.node_plan import NO_NODE
 from relaytree.model.plan import VIEWER_EDGE_DTYPE, Plan, compute_home_edges
 from relaytree.model.scenario import DEMAND_DTYPE, Scenario
@@ -18,7 +19,6 @@ from relaytree.model.steering import SMALL_CHANNEL_SHARE, compute_rendezvous_ran
 from relaytree.node.output.steering import MAX_REDIRECT_COUNT, PROBE_TIMEOUT_S
 from relaytree.planning.demand.counts import count_by_site
 from relaytree.planning.demand.viewer_edges import count_steered_viewers, create_edges, select_viewer_edges
-from relaytree.planning.jit.compilation import njit
 from relaytree.testbed.bill_model.metro_bound import compute_viewer_changes, compute_viewers_per_edge
 from relaytree.testbed.bill_model.network import Indexes
 from relaytree.testbed.bill_model.report import SteeringSummary

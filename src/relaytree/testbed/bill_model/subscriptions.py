@@ -10,10 +10,10 @@ import numpy as np
 from numba.extending import register_jitable
 from numpy.typing import NDArray
 
+from relaytree.jit.compilation import njit
 from relaytree.model import admission
 from relaytree.model.node_plan import BACKUP_TREE, INGRESS, NO_NODE, PRIMARY_TREE
 from relaytree.model.sizing import Load
-from relaytree.planning.jit.compilation import njit
 from relaytree.planning.tables.state import size_link, to_int
 
 # The nodes' own functions become callable from kernels. A row of Plan.links has the attributes of a Link.
