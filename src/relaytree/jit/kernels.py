@@ -1,0 +1,29 @@
+"""Decorators for the compiled code of a node, which checks every index and releases the GIL."""
+
+from collections.abc import Callable
+from typing import Any, TypeVar, cast
+
+from relaytree.jit.compilation import njit
+
+Function = TypeVar("Function", bound=Callable[..., Any])
+
+_dispatchers: list[Any] = []  # They own the machine code of the entry points.
+
+
+def compile_function(function: Function) -> Function:
+    """For a function that only compiled code calls. It is cached as a part of its callers."""
+    return cast(Function, njit(boundscheck=True)(function))
+
+
+def compile_kernel(signature: str) -> Callable[[Function], Function]:
+    """For a function that Python calls. The import compiles or loads it, so that no event loop waits for that.
+
+    The result skips numba's dispatch, which would take longer than a poll's frames. Arguments must match `signature`;
+    a `Buffer` parameter takes an `array.array`, a `memoryview` or `bytes`.
+    """
+
+    def compile_entry_point(function: Function) -> Function:
+        _dispatchers.append(njit(cache=True, nogil=True, boundscheck=True)(function))
+        return cast(Function, _dispatchers[-1].compile(signature))
+
+    return compile_entry_point
