@@ -14,6 +14,7 @@ import typer
 from rich.console import Console
 from yarl import URL
 
+from relaytree import __version__
 from relaytree.cli.process_options import CONFIG_DIRECTORY_OPTION
 from relaytree.model.errors import InputError, OperationError
 from relaytree.model.refusal import Refusal
@@ -57,23 +58,32 @@ class AdminClient:
         self.call_timeout_s = CALL_TIMEOUT_S
         self._ssl_context = create_http_client_context(config_directory)
 
-    def call_leader(self, method: str, *segments: str, query: Mapping[str, str] = {}, body: object = None) -> bytes:
-        """Return the response body of the leader's /v1/SEGMENTS."""
+    def call_leader(
+        self,
+        method: str,
+        *segments: str,
+        query: Mapping[str, str] = {},
+        body: object = None,
+        version: str | None = None,
+    ) -> bytes:
+        """Return the response body of the leader's /v1/SEGMENTS. A leader that lacks `version` gets no request."""
         path = "/".join(quote(segment, safe="") for segment in segments)
         with Console(stderr=True).status("Waiting for the leading planner"):
-            return asyncio.run(self._call_leader(method, path, query, body))
+            return asyncio.run(self._call_leader(method, path, query, body, version))
 
     def fetch_json(self, method: str, *segments: str, query: Mapping[str, str] = {}, body: object = None) -> Any:
-        return msgspec.json.decode(self.call_leader(method, *segments, query=query, body=body))
+        return msgspec.json.decode(self.call_leader(method, *segments, query=query, body=body, version=__version__))
 
-    async def _call_leader(self, method: str, path: str, query: Mapping[str, str], body: object) -> bytes:
+    async def _call_leader(
+        self, method: str, path: str, query: Mapping[str, str], body: object, version: str | None
+    ) -> bytes:
         deadline_s, has_sent_request = time.monotonic() + LEADER_TIMEOUT_S, False
         silence_error: SilentLeaderError | None = None
         connector, timeout = aiohttp.TCPConnector(ssl=self._ssl_context), aiohttp.ClientTimeout(self.call_timeout_s)
         async with aiohttp.ClientSession(connector=connector, headers=self._headers, timeout=timeout) as session:
             while True:
                 try:
-                    leader = await self._find_leader(session)
+                    leader = await self._find_leader(session, version)
                     url = URL(f"{self._urls[leader]}/v1/{path}", encoded=True).with_query(query)
                     try:
                         return await self._send_to_responsive_leader(session, leader, method, url, body)
@@ -109,13 +119,17 @@ class AdminClient:
         finally:
             task.cancel()
 
-    async def _find_leader(self, session: aiohttp.ClientSession) -> str:
+    async def _find_leader(self, session: aiohttp.ClientSession, version: str | None) -> str:
         """Return the first planner that claims to lead, without waiting for silent ones."""
+
+        versions: dict[str, object] = {}
 
         async def fetch_role(name: str) -> tuple[str, str]:
             try:
                 async with asyncio.timeout(STATUS_TIMEOUT_S), session.get(f"{self._urls[name]}/v1/status") as response:
-                    return name, (await response.json()).get("role", f"HTTP {response.status}")
+                    status = await response.json()
+                    versions[name] = status.get("version", "0.1.0")
+                    return name, status.get("role", f"HTTP {response.status}")
             except (aiohttp.ClientError, TimeoutError) as error:
                 return name, f"unreachable at {self._urls[name]} ({type(error).__name__})"
 
@@ -126,6 +140,8 @@ class AdminClient:
             for next_result in asyncio.as_completed(tasks):
                 name, roles[name] = await next_result
                 if roles[name] == "leader":
+                    if version not in (None, versions[name]):
+                        raise OperationError(f"{name} runs version {versions[name]}; this command requires {version}")
                     return name
         raise NoLeaderError("no planner leads: " + "; ".join(f"{name} is {roles[name]}" for name in self._urls))
 

@@ -36,14 +36,14 @@ def print_preview(preview: Mapping[str, Any]) -> None:
         for kind in ("refused", "unprotected")
     ]
     print_table(("", "before", "after", "change"), [(name, old, new, new - old) for name, old, new in rows])
-    if pairs := preview.get("ended_pairs"):
+    if pairs := preview["ended_pairs"]:
         print(f"\nThe change ends {preview['ended_viewer_count']} viewers of {preview['ended_pair_count']} pairs:")
         print_records(pairs[:MAX_PRINTED_PAIR_COUNT])
         if len(pairs) > MAX_PRINTED_PAIR_COUNT:
             print(f"These are the most watched; --json lists {len(pairs)}.")
-    if names := preview.get("blocked_channels"):
+    if names := preview["blocked_channels"]:
         print(f"\nThese channels stay at their origin while the new one cannot serve all viewers: {', '.join(names)}")
-    if edges := preview.get("refused_event_edges"):
+    if edges := preview["refused_event_edges"]:
         event_names = ", ".join(dict.fromkeys(edge["event"] for edge in edges))
         print(f"\nAfter the change, {len(edges)} confirmed edges of these events cannot be served: {event_names}")
         print_records(edges[:MAX_PRINTED_PAIR_COUNT])

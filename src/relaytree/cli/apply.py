@@ -40,7 +40,7 @@ def command(
         _print_result(result, new_directories)
         for name, path in changed_directories.items():
             print(f"Copy {path} to the machine of {name}, and restart it; its address or http_url has changed.")
-    raise typer.Exit(1 if result.get("unreleased_resources") else 0)
+    raise typer.Exit(1 if result["unreleased_resources"] else 0)
 
 
 def _update_identity(config_directory: Path, node: Node) -> bool:
@@ -60,7 +60,7 @@ def _print_result(result: dict[str, Any], new_directories: dict[str, str]) -> No
         print_saved_epoch(result["epoch"])
     else:
         print("The cluster already has this topology.")
-    for resource in result.get("unreleased_resources", ()):
+    for resource in result["unreleased_resources"]:
         print(
             f"The {resource} keeps its capacity, and is billed, until its senders release it; see `relaytree status`."
         )

@@ -49,7 +49,7 @@ def command(
     print_records([row | {"channel": "(standby links)"} if row.get("channel") == "" else row for row in report["rows"]])
     period = f"{report['duration_s']:,.0f} s of {report['month']}, up to epoch {report['epoch']}"
     print(f"\nTotal: {report['total']:,.2f} per month, averaged over {period}")
-    if estimated_s := report.get("estimated_duration_s"):
+    if estimated_s := report["estimated_duration_s"]:
         print(f"{estimated_s:,.1f} s of that time are estimated; `--by interval` shows when.")
 
 

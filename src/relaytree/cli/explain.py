@@ -18,11 +18,11 @@ def command(
         print_json(result)
         return
     print(f"{channel} at {edge} in epoch {result['epoch']}: {result['viewer_count']} viewers")
-    if result.get("no_video_reason") and not result["refusal"]:
+    if result["no_video_reason"] and not result["refusal"]:
         print(f"No video: {result['no_video_reason']}.")
-    elif not result.get("has_publisher", True):
+    elif not result["has_publisher"]:
         print(f"The channel has no publisher at its origin {result['origin']}.")
-    elif result.get("late_delay_ms"):
+    elif result["late_delay_ms"]:
         print(f"Late: frames arrive after {result['late_delay_ms']} ms.")
     if result["is_estimate"]:
         print("The pair is not served now. The planner would answer a first viewer like this:")

@@ -19,11 +19,11 @@ def command(
         print_json(status)
         return
     replica_count, refusals = len(status["replicas"]), status["refused_pair_counts"]
-    drained_sites = [f"site:{name}" for name in status.get("drained_sites", ())]
+    drained_sites = [f"site:{name}" for name in status["drained_sites"]]
     rows = {
-        "state": status.get("state", "unknown"),
+        "state": status["state"],
         "leader": status["leader"],
-        "version": status.get("version"),
+        "version": status["version"],
         "quorum": f"{status['healthy_replica_count']} of {replica_count} healthy, {status['quorum_count']} required",
         "epoch": f"{status['saved_epoch']} ({status['epoch_hash']})",
         "epoch lag": f"{status['max_epoch_lag']} {_format_counts(status['lagging_nodes'])}",
@@ -31,7 +31,7 @@ def command(
         "nodes": f"{status['connected_node_count']} of {status['node_count']} connected",
         "lost": ", ".join(status["lost_nodes"] + status["lost_trunks"]) or None,
         "drained": ", ".join(drained_sites + status["drained_nodes"] + status["drained_trunks"]) or None,
-        "channels failed over": _format_counts(Counter(status.get("backup_origin_channels", {}).values())) or None,
+        "channels failed over": _format_counts(Counter(status["backup_origin_channels"].values())) or None,
         "bill per month": "{total:,.2f} (origin {origin:,.2f}, trunk {trunk:,.2f}, local {local:,.2f})".format(
             **status["bill"]
         ),
@@ -39,12 +39,12 @@ def command(
         "refused pairs": f"{sum(refusals.values())} {_format_counts(refusals)}",
         "unprotected pairs": status["unprotected_pair_count"],
     }
-    if loss := status.get("lost_epochs"):
+    if loss := status["lost_epochs"]:
         start = f" after {datetime.fromtimestamp(loss['start_time_s'], UTC):%FT%TZ}" if loss["start_time_s"] else ""
         rows["lost epochs"] = f"{loss['first_epoch']} to at least {loss['last_epoch']}, with the changes saved{start}"
     print_table(("", ""), rows.items(), has_header=False)
     print()
-    if status.get("problems"):
+    if status["problems"]:
         columns = ("state", "start_time", "viewer_count", "message")
         lines = msgspec.to_builtins(split_problems(msgspec.convert(status["problems"], list[Problem])))
         print_table(columns, [[line[column] for column in columns] for line in lines])
