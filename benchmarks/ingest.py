@@ -1,82 +1,130 @@
-"""The CPU time of one origin that receives many channels of x264 video, as records and as MPEG-TS. Requires ffmpeg.
+"""The CPU time of an origin that receives x264 video, as records and as MPEG-TS. Requires ffmpeg and three CPUs.
 
-    python -m benchmarks.ingest [--channel-count 190] [--format frames] [--duration 6]
+    python -m benchmarks.ingest [--profile busiest] [--format stream.ts] [--tls] [--duration 6]
 
-Each picture is one write. No edge watches, so the figure excludes forwarding.
+Each picture is one write. `unwatched` excludes forwarding. `busiest` is the load of curlew's busiest origin; an edge
+takes every channel, and its viewers verify every byte. The environment variable RELAYTREE selects another release.
 """
 
 import argparse
 import asyncio
 import itertools
+import os
 import socket
 import subprocess
-import tempfile
 import time
-from contextlib import ExitStack
-from pathlib import Path
-from urllib.parse import urlsplit
+from typing import NamedTuple
 
-import psutil
+import aiohttp
+import msgspec
+import uvloop
 
-from relaytree.model.records import RecordKind, encode_record
-from relaytree.model.topology import Channel, Node, Site, Topology, Trunk
-from relaytree.node.ingest.mpegts import TransportStreamSegmenter
-from relaytree.testbed.cluster.handle import LocalCluster
-from relaytree.testbed.cluster.launcher import start_cluster
+from benchmarks.edge.harness import Harness, measure_cpu, open_harness
+from benchmarks.edge.servers import CHANNEL, Relaytree
+from relaytree.model.records import RecordKind, RecordParser, encode_record
+from relaytree.node.ingest.mpegts import Segment, TransportStreamSegmenter
 
-FPS, BITRATE_KBPS, WARM_UP_S = 25, 4000, 4
+CPUS = sorted(os.sched_getaffinity(0))
 FORMATS = "frames", "stream.ts"
+WARM_UP_S = 5
 
 
-def encode_chunks(resource: str) -> list[bytes]:
-    """Return one HTTP chunk for each picture of a clip."""
-    inputs = f"-f lavfi -i testsrc2=size=1280x720:rate={FPS} -f lavfi -i sine -t 4"
-    encoders = f"-c:v libx264 -preset ultrafast -g {2 * FPS} -b:v {BITRATE_KBPS - 200}k -c:a aac -f mpegts"
+class Profile(NamedTuple):
+    channel_count: int
+    fps: int
+    is_watched: bool
+
+
+PROFILES = {"unwatched": Profile(190, 25, is_watched=False), "busiest": Profile(189, 40, is_watched=True)}
+
+
+def encode_pictures(fps: int) -> list[Segment]:
+    inputs = f"-f lavfi -i testsrc2=size=1280x720:rate={fps} -f lavfi -i sine -t 4"
+    encoders = f"-c:v libx264 -preset ultrafast -g {2 * fps} -b:v {CHANNEL.bitrate_kbps - 200}k -c:a aac -f mpegts"
     clip = subprocess.run(["ffmpeg", *inputs.split(), *encoders.split(), "-"], check=True, capture_output=True).stdout
+    segmenter = TransportStreamSegmenter()
+    return [segment for segment in segmenter.parse_chunk(clip) + segmenter.close_stream() if segment.is_picture_start]
+
+
+def publish_pictures(server: Relaytree, resource: str, profile: Profile, pictures: list[Segment]) -> None:
+    """Publish until the process is ended. The channels' frame times and keyframes are spread evenly."""
     bodies = [
-        payload if resource == "stream.ts" else encode_record(RecordKind.FRAME, payload, is_keyframe)
-        for payload, is_keyframe, *_ in TransportStreamSegmenter().parse_chunk(clip)
+        encode_record(RecordKind.FRAME, picture.payload, picture.is_keyframe)
+        if resource == "frames"
+        else picture.payload
+        for picture in pictures
     ]
-    return [b"%x\r\n%b\r\n" % (len(body), body) for body in bodies]
+    chunks = [b"%x\r\n%b\r\n" % (len(body), body) for body in bodies]
+    connections = [server.open_publisher(channel, resource) for channel in range(profile.channel_count)]
+    for connection in connections:
+        connection.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
+    start_time_s = time.monotonic()
+    for number in itertools.count():
+        for index, connection in enumerate(connections):
+            if (wait_s := start_time_s + (number + index / len(connections)) / profile.fps - time.monotonic()) > 0:
+                time.sleep(wait_s)
+            connection.sendall(chunks[(number + index) % len(chunks)])
 
 
-def measure_origin(cluster: LocalCluster, resource: str, duration_s: int) -> None:
-    chunks, url, connections = encode_chunks(resource), urlsplit(cluster.urls["origin"]), []
-    origin = psutil.Process(cluster.file.select_processes("origin")[0].pid)
-    with ExitStack() as stack:
-        for channel in cluster.topology.channels:
-            connections.append(stack.enter_context(socket.create_connection((url.hostname, url.port))))
-            connections[-1].setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
-            target = f"/v1/channels/{channel.name}/{resource}?token={cluster.tokens['publish']}"
-            connections[-1].sendall(f"PUT {target} HTTP/1.1\r\nHost: x\r\nTransfer-Encoding: chunked\r\n\r\n".encode())
-        start_time_s, start_cpu_s = time.monotonic(), 0.0
-        for frame_index, index in itertools.product(range((WARM_UP_S + duration_s) * FPS), range(len(connections))):
-            if (frame_index, index) == (WARM_UP_S * FPS, 0):
-                start_cpu_s = sum(origin.cpu_times()[:2])
-            if (delay_s := start_time_s + (frame_index + index / len(connections)) / FPS - time.monotonic()) > 0:
-                time.sleep(delay_s)
-            connections[index].sendall(chunks[(frame_index + index) % len(chunks)])
-        share = (sum(origin.cpu_times()[:2]) - start_cpu_s) / duration_s
-    print(f"{resource}: {share:.0%} of a core, {share * 1e6 / FPS / len(connections):.0f} us per picture", flush=True)
+async def verify_stream(session: aiohttp.ClientSession, url: str, clip: bytes, frame_counts: list[int]) -> None:
+    """Raise an error unless the payloads, from the first keyframe on, continue `clip` in a loop."""
+    parser, offset, looped_clip = RecordParser(), None, 2 * clip
+    async with session.get(url, raise_for_status=True) as response:
+        async for chunk in response.content.iter_any():
+            for record in parser.parse_chunk(chunk):
+                if offset is None and record.is_keyframe:
+                    offset = clip.index(record.payload)
+                if record.kind not in (RecordKind.FRAME, RecordKind.KEEPALIVE):
+                    raise ValueError(f"a viewer got a record of kind {record.kind}: {record.payload!r}")
+                if offset is not None:
+                    if not looped_clip.startswith(record.payload, offset):
+                        raise ValueError(f"frame {record.sequence} differs from the published bytes")
+                    offset = (offset + len(record.payload)) % len(clip)
+                    frame_counts[0] += record.kind == RecordKind.FRAME
+    raise ConnectionResetError("a stream has ended")
+
+
+async def measure_origin(harness: Harness, profile: Profile, resource: str, uses_tls: bool, duration_s: int) -> str:
+    deployment, pictures = harness.deployment, encode_pictures(profile.fps)
+    channel = msgspec.structs.replace(CHANNEL, fps=profile.fps)
+    options = ("--data-tls", "--http-tls") if uses_tls else ()
+    await harness.create_cluster(profile.channel_count, 0, profile.channel_count, options, channel)
+    origin = await harness.start_cluster(CPUS[:1], measured_node="origin-0")
+    server = harness.get_server("origin-0", deployment.tokens.publish)
+    harness.start_process(publish_pictures, server, resource, profile, pictures)
+    await asyncio.sleep(WARM_UP_S)
+    clip, frame_counts = b"".join(picture.payload for picture in pictures), [0]
+    connector = aiohttp.TCPConnector(ssl=deployment.ssl_context, limit=0)
+    async with aiohttp.ClientSession(connector=connector) as session, asyncio.TaskGroup() as group:
+        urls = [
+            f"{deployment.get_url('edge')}/v1/channels/c{index}/frames?token={deployment.tokens.view}"
+            for index in range(profile.channel_count * profile.is_watched)
+        ]
+        tasks = [group.create_task(verify_stream(session, url, clip, frame_counts)) for url in urls]
+        await asyncio.sleep(WARM_UP_S * profile.is_watched)
+        frame_counts[0] = 0
+        cores = sum(await measure_cpu(origin, duration_s))
+        for task in tasks:
+            task.cancel()
+    picture_rate = profile.fps * profile.channel_count
+    return (
+        f"{cores:.2f} cores, {cores * 1e6 / picture_rate:.0f} us per picture; "
+        f"{picture_rate} pictures/s, {frame_counts[0] / duration_s:.0f} frames/s verified"
+    )
 
 
 async def main() -> None:
-    parser = argparse.ArgumentParser(description=__doc__.splitlines()[0])
-    parser.add_argument("--channel-count", type=int, default=190)
+    parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter)
+    parser.add_argument("--profile", choices=PROFILES, action="append", help="default: both")
     parser.add_argument("--format", choices=FORMATS, action="append", help="default: both")
+    parser.add_argument("--tls", action="store_true", help="for publishers and links")
     parser.add_argument("--duration", type=int, default=6)
     arguments = parser.parse_args()
-    topology = Topology(
-        (Site("cloud", 0.5, 0.01), Site("metro", 0.5, 0.01)),
-        (Node("origin", 0, "origin", 10_000), Node("edge", 1, "edge", 10_000)),
-        (Trunk(0, 1, 5.0, 0.1, 10_000),),
-        tuple(Channel(f"channel-{index}", 0, BITRATE_KBPS, FPS, 2, 8) for index in range(arguments.channel_count)),
-    )
-    with tempfile.TemporaryDirectory() as directory:
-        async with start_cluster(topology, Path(directory) / "cluster") as cluster:
-            for resource in arguments.format or FORMATS:
-                await asyncio.to_thread(measure_origin, cluster, resource, arguments.duration)
+    for name, resource in itertools.product(arguments.profile or PROFILES, arguments.format or FORMATS):
+        async with open_harness(CPUS[1:]) as harness:
+            result = await measure_origin(harness, PROFILES[name], resource, arguments.tls, arguments.duration)
+        print(f"{name}, {resource}: {result}", flush=True)
 
 
 if __name__ == "__main__":
-    asyncio.run(main())
+    uvloop.run(main())

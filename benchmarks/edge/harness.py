@@ -23,7 +23,7 @@ from benchmarks.edge.viewers import Job, Outcome, Request, run_viewers
 from relaytree.model.addresses import split_address
 from relaytree.model.scenario import DEMAND_DTYPE, Scenario
 from relaytree.model.scenario_files import write_scenario
-from relaytree.model.topology import Node, Site, Topology, Trunk
+from relaytree.model.topology import Channel, Node, Site, Topology, Trunk
 from tests.support.operator import Deployment
 from tests.support.waiting import wait_until
 
@@ -50,6 +50,7 @@ class Harness:
         child_count: int = 0,
         channels_per_origin: int = CHANNELS_PER_ORIGIN,
         options: Sequence[str] = ("--data-tls", "--http-tls"),
+        channel: Channel = CHANNEL,
     ) -> None:
         """Configure origins, the edge `edge` below them, and `child_count` edges that only it can reach."""
         host, self.children = self.deployment.host, [f"child-{index}" for index in range(child_count)]
@@ -66,7 +67,7 @@ class Harness:
             tuple(Node(*row, 1e5, f"{host}:{9000 + index}") for index, row in enumerate(rows)),
             (Trunk(0, 1, 1, 1, 1e5), *(Trunk(1, site, 1, 1, 1e5) for site in range(2, len(sites)))),
             tuple(
-                msgspec.structs.replace(CHANNEL, name=f"c{index}", origin=index // channels_per_origin)
+                msgspec.structs.replace(channel, name=f"c{index}", origin=index // channels_per_origin)
                 for index in range(channel_count)
             ),
         )
@@ -100,7 +101,8 @@ class Harness:
     def get_server(self, node: str, token: str | None = None) -> Relaytree:
         deployment = self.deployment
         address = split_address(deployment.get_url(node).partition("//")[2])
-        return Relaytree(address, token or deployment.tokens.view, deployment.config_directory / "ca.pem")
+        authority_path = deployment.config_directory / "ca.pem" if deployment.config.http_tls else None
+        return Relaytree(address, token or deployment.tokens.view, authority_path)
 
     async def start_publisher(self, server: Relaytree | Nats | Nginx, channels: range) -> None:
         def is_listening() -> bool:

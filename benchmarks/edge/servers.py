@@ -24,12 +24,14 @@ Address = tuple[str, int]
 class Relaytree:
     address: Address
     token: str
-    authority_path: Path
+    authority_path: Path | None  # None without TLS.
 
-    def open_publisher(self, channel: int) -> socket.socket:
-        context = ssl.create_default_context(cafile=self.authority_path)
-        connection = context.wrap_socket(socket.create_connection(self.address), server_hostname=self.address[0])
-        connection.sendall(self._encode_head("PUT", channel, "", "Transfer-Encoding: chunked\r\n"))
+    def open_publisher(self, channel: int, resource: str = "frames") -> socket.socket:
+        connection = socket.create_connection(self.address)
+        if self.authority_path is not None:
+            context = ssl.create_default_context(cafile=self.authority_path)
+            connection = context.wrap_socket(connection, server_hostname=self.address[0])
+        connection.sendall(self._encode_head("PUT", channel, "", "Transfer-Encoding: chunked\r\n", resource))
         return connection
 
     def encode_frame(self, channel: int, number: int, is_keyframe: bool, payload: bytes) -> bytes:
@@ -39,8 +41,8 @@ class Relaytree:
     def create_request(self, channel: int, query: str = "") -> Request:
         return Request(self.address, ((self._encode_head("GET", channel, query, ""), rb"^.{9}200.*?\r\n\r\n|\}$"),))
 
-    def _encode_head(self, method: str, channel: int, query: str, headers: str) -> bytes:
-        target = f"/v1/channels/c{channel}/frames?token={self.token}{query}"
+    def _encode_head(self, method: str, channel: int, query: str, headers: str, resource: str = "frames") -> bytes:
+        target = f"/v1/channels/c{channel}/{resource}?token={self.token}{query}"
         return f"{method} {target} HTTP/1.1\r\nHost: node\r\n{headers}\r\n".encode()
 
 

@@ -6,6 +6,7 @@ When a connection closes, it cancels the handler and discards the unread part of
 
 import asyncio
 import contextlib
+from collections.abc import Callable
 from typing import Any, cast
 
 from aiohttp import StreamReader, hdrs, web
@@ -18,11 +19,41 @@ _REQUEST_DURATION_S = 0.0002  # An estimate for routing and answering.
 _PUBLISHER_PATH_PREFIX = "/v1/channels/"
 
 
+class _BodyFeeder:
+    """Waking the handler's task for each chunk would resume every coroutine of the server's middleware."""
+
+    __slots__ = ("_body", "_is_scheduled", "_loop", "_receive_chunk", "result")
+
+    def __init__(self, body: StreamReader, receive_chunk: Callable[[bytes], bool]) -> None:
+        self._body, self._receive_chunk, self._loop = body, receive_chunk, asyncio.get_running_loop()
+        self.result: asyncio.Future[bool] = self._loop.create_future()
+        self._is_scheduled = False
+
+    def schedule_read(self) -> None:
+        if not self._is_scheduled:
+            self._is_scheduled = True
+            self._loop.call_soon(self.read_body)
+
+    def read_body(self) -> None:
+        self._is_scheduled = False
+        if self.result.done():
+            return
+        try:
+            if (chunk := self._body.read_nowait()) and not self._receive_chunk(chunk):
+                self.result.set_result(True)
+            elif self._body.at_eof():
+                self.result.set_result(False)
+        except Exception as error:  # The handler raises it.
+            if not self.result.done():
+                self.result.set_exception(error)
+
+
 class _ReportingParser:
     def __init__(self, parser: Any) -> None:
         self._parser = parser
         self._body: StreamReader | None = None  # Of the latest request.
         self.published_body: StreamReader | None = None  # The same, if that request is a publisher's.
+        self.feeder: _BodyFeeder | None = None
         self._is_connection_lost = False
         self._headers_size_bytes = 0  # Of the incomplete request.
 
@@ -41,6 +72,8 @@ class _ReportingParser:
         return getattr(self._parser, name)
 
     def feed_data(self, data: bytes) -> Any:
+        if self.feeder is not None:
+            self.feeder.schedule_read()
         is_in_headers = self._body is None or self._body.is_eof()
         try:
             result = messages, _, _ = self._parser.feed_data(data)
@@ -49,7 +82,7 @@ class _ReportingParser:
             if body is not None and not body.is_eof():
                 error = web.RequestPayloadError("the body's chunked encoding is invalid")
                 # The handler first reads the valid chunks of `data`.
-                asyncio.get_running_loop().call_soon(body.set_exception, error)
+                asyncio.get_running_loop().call_soon(self._fail_body, body, error)
             raise
         self._headers_size_bytes = self._headers_size_bytes + len(data) if is_in_headers and not messages else 0
         if self._headers_size_bytes > MAX_HEADERS_BYTES:
@@ -59,6 +92,11 @@ class _ReportingParser:
             is_upload = message.method in (hdrs.METH_PUT, hdrs.METH_POST)
             self.published_body = self._body if is_upload and message.path.startswith(_PUBLISHER_PATH_PREFIX) else None
         return result
+
+    def _fail_body(self, body: StreamReader, error: Exception) -> None:
+        body.set_exception(error)
+        if self.feeder is not None:
+            self.feeder.schedule_read()
 
 
 class _DrainingRequestHandler(web.RequestHandler):
@@ -110,6 +148,17 @@ class _DrainingRequestHandler(web.RequestHandler):
             body.feed_eof()
         self.close()
         task.add_done_callback(lambda _task: finish(exc))
+
+
+async def feed_request_body(request: web.Request, receive_chunk: Callable[[bytes], bool]) -> bool:
+    """Pass on the chunks of the body as they arrive. Return True once `receive_chunk` has not, and False at the end."""
+    parser = cast(_ReportingParser, request.protocol._parser)
+    parser.feeder = feeder = _BodyFeeder(request.content, receive_chunk)
+    try:
+        feeder.read_body()
+        return await feeder.result
+    finally:
+        parser.feeder = None
 
 
 def report_body_errors(protocol: Any) -> asyncio.Protocol:

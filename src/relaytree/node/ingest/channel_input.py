@@ -26,6 +26,7 @@ MIN_STALL_DURATION_S = 0.3
 # With two origins, the inactive one reports a silence this much earlier and the active one this much later. So a stall
 # of the source that both encoders share causes no failover.
 _INACTIVE_SILENCE_LEAD_S, _ACTIVE_SILENCE_DELAY_S = 0.04, 0.06
+_MIN_SILENCE_S = TAKEOVER_TIMEOUT_S - _INACTIVE_SILENCE_LEAD_S  # No timeout is shorter.
 # An inactive origin offers a publisher after this long, so that the active one stays active if both start together.
 BACKUP_START_DELAY_S = 2 * TAKEOVER_TIMEOUT_S
 # A publisher that sends no frame for this long counts as absent until its next frame. It is not disconnected.
@@ -60,6 +61,12 @@ class FrameIntervalEstimator:
 
 
 class Publisher:
+    __slots__ = (
+        "_retention_end_bytes", "flow_start_s", "frame_count", "frame_intervals", "frame_time_s", "is_standing_by",
+        "is_transport_stream", "keyframe_intervals_s", "keyframe_time_s", "meter", "retained_frames", "role",
+        "size_bytes", "source",
+    )  # fmt: skip
+
     def __init__(self, role: Role, meter: StreamMeter, is_transport_stream: bool, now_s: float) -> None:
         self.role, self.meter, self.is_transport_stream = role, meter, is_transport_stream
         self.frame_count = self.size_bytes = 0  # Received, also while it stands by.
@@ -118,9 +125,12 @@ class ChannelInput:
         """Publish or retain a frame that arrived at the wall-clock time `time_us`. A refusal ends the publisher."""
         if not has_media:
             return self._receive_filler(publisher, payload, now_s, time_us)
+        silence_s = now_s - publisher.frame_time_s if publisher.frame_count else math.inf
         if publisher.frame_count:
-            publisher.frame_intervals.record_interval(now_s - publisher.frame_time_s)
-        if now_s > self._get_report_deadline_s(publisher) or not self.is_sending(publisher, now_s):
+            publisher.frame_intervals.record_interval(silence_s)
+        if silence_s > _MIN_SILENCE_S and (
+            now_s > self._get_report_deadline_s(publisher) or not self.is_sending(publisher, now_s)
+        ):
             publisher.flow_start_s = now_s
         if publisher is not self._selected and self._can_take_over(publisher, now_s):
             self._selected = publisher

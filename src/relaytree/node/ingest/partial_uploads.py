@@ -13,7 +13,8 @@ from relaytree.node.ingest.channel_input import PUBLISHER_IDLE_TIMEOUT_S
 from relaytree.runtime.http import HANDLER_ERRORS, HttpError
 
 ReadChunk = Callable[[], Awaitable[bytes]]  # Returns no bytes at the end of the body.
-ServeBody = Callable[[ReadChunk], Coroutine[None, None, object]]
+FeedBody = Callable[[Callable[[bytes], bool]], Awaitable[bool]]  # Like `feed_request_body`.
+ServeBody = Callable[[FeedBody], Coroutine[None, None, object]]
 
 _RANGE_PATTERN = re.compile(r"bytes ([0-9]{1,20})-[0-9]{1,20}/\*")
 
@@ -39,16 +40,19 @@ class _Upload:
         if self._error is not None:
             raise self._error
 
-    async def _read_chunk(self) -> bytes:
-        try:
-            async with asyncio.timeout(PUBLISHER_IDLE_TIMEOUT_S):
-                return await self._chunks.get()
-        except TimeoutError:
-            return b""
+    async def _feed_body(self, receive_chunk: Callable[[bytes], bool]) -> bool:
+        while True:
+            try:
+                async with asyncio.timeout(PUBLISHER_IDLE_TIMEOUT_S):
+                    chunk = await self._chunks.get()
+            except TimeoutError:
+                return False
+            if not receive_chunk(chunk):
+                return True
 
     async def _serve_until_error(self, serve_body: ServeBody) -> None:
         try:
-            await serve_body(self._read_chunk)
+            await serve_body(self._feed_body)
             raise HttpError(408, "request_timeout", f"no data has arrived for {PUBLISHER_IDLE_TIMEOUT_S:g} s")
         except HANDLER_ERRORS as error:
             self._error = error

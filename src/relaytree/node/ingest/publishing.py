@@ -5,80 +5,40 @@ import math
 import socket
 import struct
 import time
-from collections import deque
 from collections.abc import Callable, Coroutine
 from functools import partial
-from typing import cast, get_args
+from typing import Any, cast, get_args
 
 import msgspec
 from aiohttp import hdrs, web
 
 from relaytree.model.errors import InputError
 from relaytree.model.node_plan import StaleIndexes
-from relaytree.model.records import KEYFRAME_FLAG, RecordKind, RecordParser, RecordSizeError
 from relaytree.model.refusal import Refusal
 from relaytree.model.sizing import compute_envelope
-from relaytree.model.token_bucket import TokenBucket
-from relaytree.node.ingest.channel_input import ChannelInput, Publisher, Role
-from relaytree.node.ingest.mpegts import Segment, TransportStreamSegmenter
+from relaytree.node.ingest.channel_input import ChannelInput, Role
+from relaytree.node.ingest.mpegts import TransportStreamSegmenter
 from relaytree.node.ingest.mpegts_tables import VERSION_COUNT, TableVersions
-from relaytree.node.ingest.partial_uploads import PartialUploads, ReadChunk, parse_range_start
+from relaytree.node.ingest.partial_uploads import FeedBody, PartialUploads, parse_range_start
+from relaytree.node.ingest.publication import (
+    BodyParser,
+    Publication,
+    RecordBodyParser,
+    SegmentTimer,
+    TransportStreamBodyParser,
+)
 from relaytree.node.ingest.stream_meter import InitialDescriptors, StreamMeter
 from relaytree.node.interface import DataPlane
 from relaytree.node.requests import resolve_channel
 from relaytree.node.timing import CHECK_INTERVAL_S
 from relaytree.runtime.http import HttpError, create_json_response, read_token
+from relaytree.runtime.request_bodies import feed_request_body
 
-# MPEG-TS packets wait at most this long for the start of the next picture.
-SEGMENT_TIMEOUT_S = 0.01
-# A record takes CPU time on every node of its tree, whatever its size. A channel declares at most 999 frames a second.
-MAX_RECORDS_PER_S = 2000
-MAX_RECORD_BURST_COUNT = 10_000
-# A publisher yields the event loop after this many frames of one read.
-_FRAME_BATCH_COUNT = 64
-_MAX_LEADING_SEGMENT_COUNT = 4  # Those before the first with media are published with it, and earlier ones never.
 _TIMER_RESOLUTION_S = 0.002
 _TCP_INFO_SEND_AGE = struct.Struct("=44xI")  # tcpi_last_data_sent, which starts when the connection is established.
 
 # Runs beside each request, with its token and the function that aborts it.
 CheckToken = Callable[[str, Callable[[HttpError], None]], Coroutine[None, None, None]]
-
-
-class Publication(Publisher):
-    """One publisher's request."""
-
-    def __init__(self, channel_input: ChannelInput, role: Role, meter: StreamMeter, is_transport_stream: bool) -> None:
-        super().__init__(role, meter, is_transport_stream, time.monotonic())
-        self.error: HttpError | None = None
-        self.timeout = asyncio.timeout(None)  # Expires when the publication is aborted.
-        self.first_frame_callback: Callable[[], None] | None = None
-        self._input = channel_input
-        self._record_bucket = TokenBucket(self.frame_time_s, MAX_RECORD_BURST_COUNT)
-        self._record_bucket.rate = MAX_RECORDS_PER_S
-
-    def abort(self, error: HttpError) -> None:
-        """Publish no further frame, and answer with `error` even if the connection is silent."""
-        if self.error is None:
-            self.error = error
-            self.timeout.reschedule(0)
-            self._input.discard_waiting_frames(self)
-
-    def count_records(self, record_count: int) -> None:
-        self._record_bucket.consume_tokens(time.monotonic(), record_count)
-        if self._record_bucket.tokens < 0:
-            self._input.discard_waiting_frames(self)
-            limit = f"{MAX_RECORDS_PER_S} frames per second after a burst of {MAX_RECORD_BURST_COUNT}"
-            raise HttpError(503, "capacity", f"the stream exceeds {limit}")
-
-    def publish_frame(self, payload: bytes, flags: int, is_picture_start: bool = True, has_media: bool = True) -> None:
-        if self.error is not None:
-            raise self.error
-        if self.first_frame_callback is not None:
-            self.first_frame_callback()
-        now_s, time_us = time.monotonic(), time.time_ns() // 1000
-        if refusal := self._input.receive_frame(self, payload, flags, is_picture_start, now_s, time_us, has_media):
-            self._input.discard_waiting_frames(self)
-            raise HttpError(503, refusal.reason, refusal.message)
 
 
 class PublishingService:
@@ -91,7 +51,7 @@ class PublishingService:
         self._initial_descriptors = InitialDescriptors()
         self._table_versions: dict[int, TableVersions] = {}
         self._first_parts: dict[tuple[int, Role], tuple[int, TransportStreamSegmenter]] = {}  # With the body's size.
-        self._partial_uploads = PartialUploads()
+        self._partial_uploads, self._segment_timer = PartialUploads(), SegmentTimer()
         self._timers: dict[int, asyncio.TimerHandle] = {}
         data_plane.plan.stale_index_callbacks.append(self._discard_channels)
         data_plane.plan.directory_callbacks.append(self._update_idle_inputs)
@@ -137,13 +97,13 @@ class PublishingService:
             return create_json_response({"frame_count": 0, "last_sequence": None})
         serve_body = partial(self._serve_publisher, request, channel, role, is_transport_stream)
         if (offset := parse_range_start(request)) is None:
-            return await serve_body(request.content.readany)
+            return await serve_body(partial(feed_request_body, request))
         target = channel, request.raw_path, request.headers.get(hdrs.AUTHORIZATION)
         await self._partial_uploads.append_body(target, offset, request.content.readany, serve_body)
         return create_json_response({})
 
     async def _serve_publisher(
-        self, request: web.Request, channel: int, role: Role, is_transport_stream: bool, read_chunk: ReadChunk
+        self, request: web.Request, channel: int, role: Role, is_transport_stream: bool, feed_body: FeedBody
     ) -> web.Response:
         plan = self._data_plane.plan
         if channel not in self._inputs:
@@ -165,11 +125,10 @@ class PublishingService:
                 if not has_standby or replaced is None or not channel_input.is_sending(replaced, time.monotonic()):
                     self._start_publication(channel, role)
                 if is_transport_stream:
-                    await _read_transport_stream(
-                        read_chunk, publication, self._select_segmenter(request, channel, role)
-                    )
+                    segmenter = self._select_segmenter(request, channel, role)
+                    await _read_body(feed_body, TransportStreamBodyParser(publication, segmenter, self._segment_timer))
                 else:
-                    await _read_records(read_chunk, publication)
+                    await _read_body(feed_body, RecordBodyParser(publication))
         except TimeoutError:
             if publication.error is None:
                 raise
@@ -280,65 +239,12 @@ def _parse_role(request: web.Request) -> Role:
     return cast(Role, role)
 
 
-async def _read_records(read_chunk: ReadChunk, publication: Publication) -> None:
-    parser = RecordParser()
-    while chunk := await read_chunk():
-        try:
-            records = parser.parse_chunk(chunk)
-        except RecordSizeError as error:
-            raise HttpError(413, "frame_too_large", str(error)) from error
-        publication.count_records(len(records))
-        for number, record in enumerate(records, 1):
-            if record.kind == RecordKind.FRAME:
-                publication.publish_frame(record.payload, record.flags)
-            if not number % _FRAME_BATCH_COUNT:
-                await asyncio.sleep(0)
-    if parser.has_partial_record:
-        raise InputError(f"the body ends inside a record, after {publication.frame_count} complete frames")
-
-
-async def _read_transport_stream(
-    read_chunk: ReadChunk, publication: Publication, segmenter: TransportStreamSegmenter
-) -> None:
-    loop = asyncio.get_running_loop()
-    leading_payloads = deque[bytes](maxlen=_MAX_LEADING_SEGMENT_COUNT)
-    timer: asyncio.TimerHandle | None = None
-
-    def publish_segment(segment: Segment) -> None:
-        if not publication.frame_count:
-            if not segment.has_media:  # An encoder without input must not replace one that has it.
-                leading_payloads.append(segment.payload)
-                return
-            while leading_payloads:
-                publication.publish_frame(leading_payloads.popleft(), 0, is_picture_start=False)
-        publication.meter.announce_segment(segment, time.monotonic())
-        flags = KEYFRAME_FLAG * segment.is_keyframe
-        publication.publish_frame(segment.payload, flags, segment.is_picture_start, segment.has_media)
-
-    def close_segment() -> None:
-        nonlocal timer
-        timer = None
-        try:
-            for segment in segmenter.close_segment():
-                publish_segment(segment)
-        except HttpError as error:
-            publication.abort(error)
-
+async def _read_body(feed_body: FeedBody, parser: BodyParser[Any]) -> None:
     try:
-        while chunk := await read_chunk():
-            if segments := segmenter.parse_chunk(chunk):
-                publication.count_records(len(segments))
-                if timer is not None:
-                    timer.cancel()
-                    timer = None
-            for number, segment in enumerate(segments, 1):
-                publish_segment(segment)
-                if not number % _FRAME_BATCH_COUNT:
-                    await asyncio.sleep(0)
-            if timer is None and segmenter.has_open_segment:
-                timer = loop.call_later(SEGMENT_TIMEOUT_S, close_segment)
+        while await feed_body(parser.receive_chunk):
+            await asyncio.sleep(0)
+            while not parser.publish_frames():
+                await asyncio.sleep(0)
+        parser.finish_body()
     finally:
-        if timer is not None:
-            timer.cancel()
-    for segment in segmenter.close_stream():
-        publish_segment(segment)
+        parser.close()
