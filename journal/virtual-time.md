@@ -38,3 +38,6 @@ All features, 30 s each, from seed 100001. No change of the product was develope
 
 On 5a5796e, 69 of 200 fail: `gap` 32, `feasible_refusal` 19, `delay` 18, `keyframe_delay` 14, `interruption` 14, `slow_heal` 5, `numbering` 4 and `stall` 2.
 The seeds that passed there were not checked again for the later rules on `late` records.
+
+After the redesigns of frame age, moves, admission and the origin switchover (5a3c1c3), the search was stopped when 46 seeds had finished. Of those, 11 fail,
+against 20 on 5a5796e: `feasible_refusal` 8, `interruption` 3, `keyframe_delay` 3, `delay` 2 and `gap` 2. None breaks a safety rule or a rule on `late` records.
