@@ -187,7 +187,7 @@ async def test_move_asks_the_other_edges_if_the_next_one_is_down():
         assert [(await anext(records)).sequence for _ in range(2)] == [1, 2]
 
 
-@pytest.mark.xfail(reason="K31", strict=True)
+@pytest.mark.xfail(reason="K31", strict=True, raises=AssertionError)
 async def test_single_subscription_learns_of_a_silent_edge_in_time_to_resume_within_2_s():
     async def send_one_frame(request):
         await start_stream(request, encode_frames(1))

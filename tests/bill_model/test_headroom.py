@@ -94,7 +94,7 @@ def test_joins_of_watched_channels_at_further_edges_need_no_planner():
     assert outage.served_join_count == outage.join_count > 15
 
 
-@pytest.mark.xfail(reason="K17", strict=True)
+@pytest.mark.xfail(reason="K17", strict=True, raises=AssertionError)
 def test_joins_of_a_growth_that_has_just_begun_need_no_planner():
     demand = [(0, 0, 1, 1), *((13 + channel, channel, 1, 1) for channel in range(1, 28))]
     outage = simulate_outage_during_growth(demand, edge_count=2)

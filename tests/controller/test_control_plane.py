@@ -130,7 +130,7 @@ async def test_edge_starts_twice_during_a_long_planning_step_and_its_last_report
     await control_plane.wait_for_leader(has_pair_count(2), timeout_s=60)
 
 
-@pytest.mark.xfail(reason="K11", strict=True)
+@pytest.mark.xfail(reason="K11", strict=True, raises=AssertionError)
 async def test_origin_starts_during_a_long_planning_step(control_plane, monkeypatch):
     await start_endless_planning_step(control_plane, monkeypatch)
     node = await restart_node(control_plane, ORIGIN)

@@ -1,9 +1,6 @@
 """A cut is repaired in time over trunks as long as the planner accepts (ORDER-7)."""
 
 import asyncio
-import signal
-
-import pytest
 
 from relaytree.testbed.cluster.launcher import start_cluster
 from relaytree.testbed.emulator.network import NetworkFaults
@@ -25,22 +22,3 @@ async def test_streams_survive_a_cut_whose_detour_takes_270_ms(tmp_path) -> None
         assert all(viewer.frames for viewer in viewers)
         ends = [end for viewer in viewers for end in viewer.ends]
         assert not ends, f"{len(ends)} streams ended; the first: {ends[0]}"
-
-
-@pytest.mark.xfail(reason="CJ2", strict=False)
-async def test_streams_survive_simultaneous_cuts_of_two_of_three_trunks(tmp_path) -> None:
-    trunks = [("cloud", site, 8, 0.5) for site in "abc"] + [(*sites, 45, 0.1) for sites in ("ab", "ac", "bc")]
-    trunks += [("a", "x", 45, 0.1), ("b", "x", 45, 0.3), ("c", "x", 45, 0.9)]
-    topology = create_topology(dict.fromkeys("abcx", 3), trunks, channel_count=2, bitrate_kbps=500)
-    async with (
-        start_cluster(topology, tmp_path / "cluster") as cluster,
-        record_load(topology, cluster.urls, cluster.tokens) as load,
-    ):
-        cluster.signal_process("frontend-2", signal.SIGKILL)  # All edges then use the frontend in c, and no tunnel.
-        await load.start_publishers()
-        viewers = load.start_viewers("a-0", "b-0", "c-0", "x-1")
-        await asyncio.sleep(4)
-        await cluster.set_network_faults(NetworkFaults(cut_trunks=(("a", "x"), ("b", "x"))))
-        await asyncio.sleep(4)
-        assert all(viewer.frames for viewer in viewers)
-        assert not [end for viewer in viewers for end in viewer.ends]

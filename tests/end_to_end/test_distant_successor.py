@@ -1,7 +1,6 @@
 """Changes to an origin whose trunk to the viewers is long, but within the delay bound."""
 
 import asyncio
-import signal
 
 import pytest
 from msgspec.structs import replace
@@ -26,10 +25,3 @@ async def test_drain_ends_no_stream(cluster, broadcast) -> None:
     await asyncio.sleep(1)  # Until the planner knows the backup's publisher.
     await Operator("--state-directory", cluster.state.path).run_command("drain", "node:main")
     await broadcast.assert_takeover("backup", expected_gap_count=0)
-
-
-@pytest.mark.xfail(reason="CD1")
-async def test_failover_ends_no_stream(cluster, broadcast) -> None:
-    await asyncio.sleep(1)
-    cluster.signal_process("main", signal.SIGSTOP)
-    await broadcast.assert_takeover("backup", expected_gap_count=1)

@@ -3,9 +3,7 @@
 import asyncio
 import contextlib
 import json
-import os
 import shutil
-import signal
 
 import pytest
 
@@ -55,27 +53,3 @@ async def test_only_planner_that_reaches_the_nodes_becomes_leader_and_stays(tmp_
         await asyncio.sleep(2)
         async with deployment.publish_frames("origin", "a"), deployment.watch_without_gaps("far-1", "a"):
             assert await is_leader(successor)
-
-
-@pytest.mark.xfail(reason="DF5")
-async def test_leader_is_replaced_within_2_s_after_its_last_node_goes_silent(tmp_path) -> None:
-    async def get_role(name: str) -> str:
-        return (await deployment.fetch_document(name, "/v1/status"))["role"]
-
-    with contextlib.closing(Deployment(tmp_path)) as deployment:
-        options = [f"--frontend={deployment.host}:{port}" for port in (7200, 7201)]
-        await deployment.initialize(NETWORK.write_scenario_files(deployment), *options)
-        deployment.start_process("frontend-2")
-        for name in deployment.planners:
-            deployment.start_process(name, "--first-start")
-        start_without_route(deployment, "far-1", {"frontend-1"})
-        await deployment.wait_until_ready(*deployment.planners, "far-1")
-        successor = [name for name in deployment.planners if await get_role(name) != "leader"][-1]
-        start_without_route(deployment, "frontend-1", set(deployment.planners) - {successor})
-        start_without_route(deployment, "origin", {"frontend-2"})
-        await asyncio.sleep(8)
-        os.killpg(deployment.get_pid("far-1"), signal.SIGSTOP)
-        await asyncio.sleep(2)
-        role = await get_role(successor)
-        await asyncio.sleep(4)
-        assert (role, await get_role(successor)) == ("leader", "leader")

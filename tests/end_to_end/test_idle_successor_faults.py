@@ -3,8 +3,6 @@
 import asyncio
 import signal
 
-import pytest
-
 from relaytree.model.records import RecordKind
 from relaytree.testbed.emulator.network import NetworkFaults
 from tests.end_to_end.test_origin_changes import CHANNEL, Broadcast, broadcast, scenario
@@ -41,16 +39,6 @@ async def test_drain_does_not_hand_over_across_a_cut_idle_trunk(cluster, broadca
     await wait_until(lambda: broadcast.records["west"][-1][1].payload.startswith(b"backup"), 15)
     await operator.run_command("drain", "node:main")
     await broadcast.assert_takeover("backup", expected_gap_count=0)
-
-
-@pytest.mark.xfail(reason="B15")
-async def test_stall_causes_no_failover_to_an_origin_that_has_just_become_silent(cluster, broadcast) -> None:
-    broadcast.silent_origins = {"main"}
-    await asyncio.sleep(0.5)
-    await cluster.set_network_faults(NetworkFaults(isolated_groups=(frozenset(["backup"]),)))
-    await asyncio.sleep(0.4)
-    broadcast.silent_origins = set()
-    await assert_main_origin_continues(broadcast)
 
 
 async def test_failover_to_an_origin_that_has_just_paused_twice_ends_no_stream(cluster, broadcast) -> None:

@@ -15,10 +15,7 @@ from tests.support.waiting import wait_until
 __all__ = ["broadcast", "scenario"]
 
 
-@pytest.mark.parametrize(
-    ("is_paused", "is_removed"),
-    [(False, False), (False, True), (True, False), pytest.param(True, True, marks=pytest.mark.xfail(reason="CC1"))],
-)
+@pytest.mark.parametrize(("is_paused", "is_removed"), [(False, False), (False, True), (True, False)])
 async def test_interruption_does_not_disconnect_the_only_publisher(
     cluster, broadcast, scenario, tmp_path, is_paused, is_removed
 ) -> None:

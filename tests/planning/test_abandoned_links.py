@@ -77,7 +77,7 @@ def test_link_that_a_lost_origin_may_still_feed_stays_reserved(crashed_index) ->
         assert link not in get_trunk_rates_kbps(driver, "reserved_kbps")
 
 
-@pytest.mark.xfail(reason="N3", strict=True)
+@pytest.mark.xfail(reason="N3", strict=True, raises=AssertionError)
 def test_link_of_a_silent_path_yields_to_the_channel_of_another_origin() -> None:
     driver, link, _ = create_driver_with_lost_path()
     run_without_nodes(driver, {0, *link}, 5)

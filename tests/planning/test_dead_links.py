@@ -18,7 +18,12 @@ def start_watched_cluster():
 
 
 @pytest.mark.parametrize(
-    "delay_s", [5.0, MIN_RETENTION_S + 5.0, pytest.param(2.0, marks=pytest.mark.xfail(reason="CA1", strict=True))]
+    "delay_s",
+    [
+        5.0,
+        MIN_RETENTION_S + 5.0,
+        pytest.param(2.0, marks=pytest.mark.xfail(reason="CA1", strict=True, raises=AssertionError)),
+    ],
 )
 def test_joins_avoid_a_dead_link(delay_s):
     cluster, gateway = start_watched_cluster()

@@ -94,7 +94,7 @@ def test_successive_events_share_a_trunk_before_a_waiting_viewer(unconfirmed_edg
         driver.set_viewers([(event.channel, 1)], 0)
 
 
-@pytest.mark.xfail(reason="D13", strict=True)
+@pytest.mark.xfail(reason="D13", strict=True, raises=AssertionError)
 def test_viewer_uses_the_idle_capacity_of_an_event_that_is_a_week_away() -> None:
     topology = create_topology([1], [create_trunk(0, 1, capacity_mbps=1.8)], map(create_channel, range(2)))
     driver = EngineDriver(topology)

@@ -28,7 +28,7 @@ UNPROTECTED = PlannerSettings(protection=Protection.NONE)
     [
         ("curlew-24", 1.86),
         ("curlew-300", 1.86),
-        pytest.param("curlew-300", 1.53, marks=pytest.mark.xfail(reason="C12", strict=True)),
+        pytest.param("curlew-300", 1.53, marks=pytest.mark.xfail(reason="C12", strict=True, raises=AssertionError)),
     ],
 )
 def test_builtin_scenario_is_served_protected_and_joinable(name: str, max_bill_ratio: float) -> None:

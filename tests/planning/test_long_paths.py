@@ -99,7 +99,9 @@ def test_step_of_the_origins_clock_among_lost_frames_ends_no_stream(step_s):
     assert [(sink.refusal, len(sink.gaps)) for sink in sinks] == [(None, 1)]
 
 
-@pytest.mark.parametrize("edge_count", [2, pytest.param(3, marks=pytest.mark.xfail(reason="R3", strict=True))])
+@pytest.mark.parametrize(
+    "edge_count", [2, pytest.param(3, marks=pytest.mark.xfail(reason="R3", strict=True, raises=AssertionError))]
+)
 def test_distant_burst_beyond_the_standing_headroom_is_served(edge_count):
     cluster = start_cluster([edge_count], [create_trunk(0, 1, delay_ms=320)], channel_count=64, bitrate_kbps=200)
     cluster.control_delays_s[1:] = [0.32] * edge_count

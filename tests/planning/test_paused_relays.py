@@ -29,7 +29,11 @@ def test_pause_of_a_relay_behind_a_full_trunk_ends_no_stream(seed, relay, delay_
 
 @pytest.mark.parametrize(
     ("seed", "delay_ms", "verdict_delay_s"),
-    [(1, 10, 1.05), (2, 100, 0.9), pytest.param(2, 100, 1.05, marks=pytest.mark.xfail(reason="X6"))],
+    [
+        (1, 10, 1.05),
+        (2, 100, 0.9),
+        pytest.param(2, 100, 1.05, marks=pytest.mark.xfail(reason="X6", strict=True, raises=AssertionError)),
+    ],
 )
 def test_pause_with_a_slow_verdict_ends_no_stream(monkeypatch, seed, delay_ms, verdict_delay_s):
     monkeypatch.setattr("tests.support.forwarding.cluster.SILENCE_DETECTION_S", verdict_delay_s)

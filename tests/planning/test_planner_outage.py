@@ -225,7 +225,7 @@ def test_heal_headroom_precedes_the_unused_rate_of_departed_channels() -> None:
     assert list(request_pairs(start_overlay(PlanInspector(driver.plan, ())), healed_pairs)) == healed_pairs
 
 
-@pytest.mark.xfail(reason="K20", strict=True)
+@pytest.mark.xfail(reason="K20", strict=True, raises=AssertionError)
 def test_site_behind_a_nearly_full_sender_regains_every_pair() -> None:
     channels = [create_channel(index) for index in range(8)]
     topology = create_topology([1, 1], [create_trunk(0, 1), create_trunk(0, 2)], channels, {ORIGIN: 17.0})

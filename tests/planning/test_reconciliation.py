@@ -57,7 +57,9 @@ def test_refused_pair_gets_capacity_that_becomes_free_beside_a_blocked_join():
     assert not play_schedule(21)
 
 
-@pytest.mark.parametrize("seed", [pytest.param(144, marks=pytest.mark.xfail(reason="K10", strict=True)), 344])
+@pytest.mark.parametrize(
+    "seed", [pytest.param(144, marks=pytest.mark.xfail(reason="K10", strict=True, raises=AssertionError)), 344]
+)
 def test_running_cluster_serves_every_demand_that_a_first_plan_serves(seed):
     assert not play_schedule(seed)
 

@@ -41,7 +41,15 @@ def throttle_only_path(level):
 
 
 @pytest.mark.parametrize(
-    "level", [0.3, 0.6, 0.75, 0.85, 0.92, pytest.param(0.9, marks=pytest.mark.xfail(reason="K26"))]
+    "level",
+    [
+        0.3,
+        0.6,
+        0.75,
+        0.85,
+        0.92,
+        pytest.param(0.9, marks=pytest.mark.xfail(reason="K26", strict=True, raises=AssertionError)),
+    ],
 )
 def test_end_behind_a_throttle_comes_within_two_seconds(level):
     assert max(throttle_only_path(level)) < RECOVERY_BOUND_S
@@ -51,7 +59,7 @@ def test_shortage_of_a_sixth_ends_at_most_a_third_of_the_streams():
     assert len(throttle_only_path(0.85)) <= 2
 
 
-@pytest.mark.xfail(reason="K8")
+@pytest.mark.xfail(reason="K8", strict=True, raises=AssertionError)
 def test_shortage_of_a_quarter_ends_at_most_half_of_the_streams():
     assert len(throttle_only_path(0.75)) <= 3
 
@@ -135,7 +143,7 @@ def test_simultaneous_first_joins_above_a_wrong_declaration_end_no_stream():
         (480, False, 4.0, 0.5),
         (480, True, 4.0, 0.5),
         (900, True, 4.0, 0.5),
-        pytest.param(480, True, 0.7, 0.0, marks=pytest.mark.xfail(reason="E6")),
+        pytest.param(480, True, 0.7, 0.0, marks=pytest.mark.xfail(reason="E6", strict=True, raises=AssertionError)),
     ],
 )
 def test_joins_avoid_a_gateway_whose_throttled_ingress_has_lost_its_channels(rate_kbps, is_fair, delay_s, interval_s):
@@ -204,7 +212,7 @@ def test_throttled_relay_ends_no_stream_that_has_another_path():
     run_slowdown(75)
 
 
-@pytest.mark.xfail(reason="K5")
+@pytest.mark.xfail(reason="K5", strict=True, raises=AssertionError)
 def test_repair_that_saturates_the_standby_ends_no_stream():
     """A limit on the standby's output stands for its CPU."""
     cluster = start_cluster([8], create_chain(1), channel_count=6)
@@ -246,7 +254,7 @@ def test_keyframes_that_become_aligned_are_on_time():
     assert list_late_times_s(sink for sinks in requests for sink in sinks) == []
 
 
-@pytest.mark.xfail(reason="K28")
+@pytest.mark.xfail(reason="K28", strict=True, raises=AssertionError)
 def test_buffered_resume_on_a_full_trunk_is_served_within_two_seconds():
     cluster = start_cluster([1, 1], [create_trunk(0, 1), create_trunk(0, 2, capacity_mbps=4.1)], bitrate_kbps=4000)
     network, sinks = cluster.network, cluster.add_viewers(0, 1)

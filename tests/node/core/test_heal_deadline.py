@@ -6,7 +6,7 @@ from tests.support.forwarding.checks import ViolationError
 from tests.support.forwarding.outages import run_outages
 
 
-@pytest.mark.xfail(reason="K28", raises=ViolationError)
-@pytest.mark.parametrize("seed", [23, 231, 264, 613, 835, 959, 1044, 1181, 1427, 1830, 1937, 1978, 1993])
-def test_restarted_edge_serves_within_two_seconds_of_the_heal(seed):
-    run_outages(seed)
+@pytest.mark.xfail(reason="K28", strict=True, raises=ViolationError)
+def test_restarted_edge_serves_within_two_seconds_of_the_heal():
+    for seed in (23, 231, 264, 613, 835, 959, 1044, 1181, 1427, 1830, 1937, 1978, 1993):
+        run_outages(seed)

@@ -37,7 +37,9 @@ def test_move_to_a_shorter_path_after_one_to_a_longer_path_loses_no_frame(interv
     assert [(sink.refusal, sink.gaps) for sink in sinks] == [(None, [])] * 3
 
 
-@pytest.mark.parametrize("delay_s", [0.23, pytest.param(0.27, marks=pytest.mark.xfail(reason="B7", strict=True))])
+@pytest.mark.parametrize(
+    "delay_s", [0.23, pytest.param(0.27, marks=pytest.mark.xfail(reason="B7", strict=True, raises=AssertionError))]
+)
 def test_kill_of_a_relay_on_a_long_path_ends_no_stream(delay_s):
     delays_s = dict.fromkeys([(0, 1), (1, 3), (3, 5), (0, 2), (2, 4), (4, 5)], delay_s)
     parents = {1: (0, 0), 2: (0, 0), 3: (1, 1), 4: (2, 2), 5: (3, 4)}

@@ -53,7 +53,7 @@ def test_edges_that_only_skip_the_epoch_of_a_failover_get_its_first_frame():
     assert all((sink.gaps[0].last_sequence + 1) % 2**EPOCH_SHIFT == 0 for sink in sinks)
 
 
-@pytest.mark.xfail(reason="B1", strict=True)
+@pytest.mark.xfail(reason="B1", strict=True, raises=AssertionError)
 def test_gap_of_a_missed_failover_is_within_the_recovery_bound():
     sinks, failover_time_s = run_missed_failover(6)
     assert all(sink.gap_records[0][0] < failover_time_s + RECOVERY_BOUND_S for sink in sinks)

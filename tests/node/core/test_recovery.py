@@ -261,7 +261,9 @@ def test_repair_without_an_epoch_uses_a_reserved_path_that_no_route_names(other_
     assert sink.frame_time_s > overlay.network.now_s - 0.2
 
 
-@pytest.mark.parametrize("source_count", [1, pytest.param(12, marks=pytest.mark.xfail(reason="R12", strict=True))])
+@pytest.mark.parametrize(
+    "source_count", [1, pytest.param(12, marks=pytest.mark.xfail(reason="R12", strict=True, raises=AssertionError))]
+)
 def test_repair_without_an_epoch_finds_a_reserved_path_among_sources_without_one(source_count):
     sources = range(EDGE + 1, EDGE + 1 + source_count)
     parents = {1: (0, 0), 2: (0, 0), 3: (0, 0), EDGE: (1, 2)} | dict.fromkeys(sources, (2, 2))

@@ -43,13 +43,13 @@ def test_second_video_keeps_a_keyframe_that_precedes_the_first_one_of_the_refere
     assert b"".join(packets) == OTHER_KEYFRAME + OTHER_PICTURE
 
 
-@pytest.mark.xfail(reason="K37", strict=True)
+@pytest.mark.xfail(reason="K37", strict=True, raises=AssertionError)
 def test_second_video_starts_at_its_own_keyframe_after_a_join() -> None:
     *_, last_gop = segment_stream(TWO_VIDEO_TABLES, KEYFRAME, OTHER_KEYFRAME, KEYFRAME, OTHER_PICTURE)
     assert OTHER_VIDEO_PID not in map(read_pid, split_packets(last_gop.payload))
 
 
-@pytest.mark.xfail(reason="K37", strict=True)
+@pytest.mark.xfail(reason="K37", strict=True, raises=AssertionError)
 def test_open_gop_starts_without_its_leading_pictures() -> None:
     keyframe = create_packet(VIDEO_PID, PES_HEADER + b"\0\0\x01\xb3" + b"\0\0\x01\x00\x00\x88", True)
     leading_picture = create_packet(VIDEO_PID, PES_HEADER + b"\0\0\x01\x00\x00\x18", True)

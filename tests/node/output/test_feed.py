@@ -713,7 +713,10 @@ def test_pause_of_the_publisher_does_not_expire_a_buffered_resume(pauses_s, repl
 
 
 @pytest.mark.parametrize("declared_fps", [5, 25, 100])
-@pytest.mark.parametrize("max_duration_s", [1.45, pytest.param(1.35, marks=pytest.mark.xfail(reason="K41"))])
+@pytest.mark.parametrize(
+    "max_duration_s",
+    [1.45, pytest.param(1.35, marks=pytest.mark.xfail(reason="K41", strict=True, raises=AssertionError))],
+)
 def test_resumption_expires_by_the_measured_frame_rate(declared_fps: int, max_duration_s: float) -> None:
     edge = Edge()
     plan = edge.data_plane.plan

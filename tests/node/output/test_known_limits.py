@@ -10,7 +10,7 @@ from tests.node.output.test_feed import Edge
 from tests.support.edges import serve_live_edge
 
 
-@pytest.mark.xfail(reason="V10", strict=True)
+@pytest.mark.xfail(reason="V10", strict=True, raises=AssertionError)
 def test_request_between_two_frames_that_are_5_s_apart_gets_a_frame_or_a_refusal_in_2_s() -> None:
     edge = Edge()
     sink = edge.add_viewer()
@@ -18,7 +18,7 @@ def test_request_between_two_frames_that_are_5_s_apart_gets_a_frame_or_a_refusal
     assert sink.items or sink.refusal
 
 
-@pytest.mark.xfail(reason="K7", strict=True)
+@pytest.mark.xfail(reason="K7", strict=True, raises=AssertionError)
 async def test_burst_of_expensive_handshakes_is_answered_in_2_s(monkeypatch) -> None:
     read_data = Connection.read_data
 

@@ -131,7 +131,7 @@ async def test_frame_that_a_pause_interrupts_in_the_feed_is_not_written(origin, 
     assert kinds == [RecordKind.END]
 
 
-@pytest.mark.xfail(reason="K29")
+@pytest.mark.xfail(reason="K29", strict=True, raises=AssertionError)
 @pytest.mark.parametrize("edge", [0], ids=["one_process"], indirect=True)
 async def test_frame_that_a_pause_interrupts_before_writev_is_not_written(origin, edge, monkeypatch) -> None:
     writev = os.writev

@@ -106,7 +106,7 @@ async def test_only_free_edge_redirects_no_request_to_a_nearly_full_one(home_sha
     assert (await steering.find_redirect(can_serve_here=True) is not None) == is_redirected
 
 
-@pytest.mark.xfail(reason="V3", strict=True)
+@pytest.mark.xfail(reason="V3", strict=True, raises=AssertionError)
 async def test_request_is_served_if_its_target_has_filled_and_only_the_asked_edge_has_capacity() -> None:
     router = create_router(HOME, dict.fromkeys(EDGES, 0) | {STANDBY: 1.0})
     steering = SteeredRequest(router, URL(f"/v1/watch/a/frames?via={STANDBY}&waited_ms=0"), 0, time.monotonic())
@@ -125,7 +125,7 @@ async def test_last_redirect_skips_the_edges_that_have_filled_since_their_probes
     assert [URL(location).host for location in locations] == ["edge-9"] * 5
 
 
-@pytest.mark.xfail(reason="V3", strict=True)
+@pytest.mark.xfail(reason="V3", strict=True, raises=AssertionError)
 async def test_request_is_served_if_its_third_target_has_filled_despite_the_reservation() -> None:
     router = create_router(HOME, dict.fromkeys(EDGES, 0) | {9: 1.0})
     steering = SteeredRequest(router, URL("/v1/watch/a/frames?via=4&via=5&via=6"), 0, time.monotonic())
