@@ -20,7 +20,7 @@ _NODES_PER_DATA_PATH_WEIGHT, _NODES_PER_CONTROL_WEIGHT = 3, 32
 _LINKS_PER_WEIGHT = 2
 _WEIGHT_FACTOR_PER_NICE_STEP = 1.25
 _MAX_NICE_STEP_COUNT = 10  # Nine times the default weight.
-_BALANCING_INTERVAL_S = 1.0
+_MIN_BALANCING_INTERVAL_S, _MAX_BALANCING_CPU_SHARE = 1.0, 0.05
 
 
 def raise_session_priority(node_count: int, is_control_plane: bool = False) -> None:
@@ -42,9 +42,11 @@ class NodeWeightBalancer:
     def update_weights(self, pids: Iterable[int]) -> None:
         """`pids` are unreaped children of the caller."""
         if time.monotonic() >= self._due_time_s:
-            self._due_time_s = time.monotonic() + _BALANCING_INTERVAL_S
+            start_time_s, start_cpu_time_s = time.monotonic(), time.thread_time()
             with contextlib.suppress(psutil.Error):  # Only root can list the descriptors of a process that is exiting.
                 self._set_weights(pids)
+            interval_s = (time.thread_time() - start_cpu_time_s) / _MAX_BALANCING_CPU_SHARE
+            self._due_time_s = start_time_s + max(_MIN_BALANCING_INTERVAL_S, interval_s)
 
     def _set_weights(self, pids: Iterable[int]) -> None:
         previous_times_s = self._cpu_times_s

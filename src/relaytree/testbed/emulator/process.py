@@ -22,7 +22,9 @@ from relaytree.testbed.emulator.rate_limits import SharedBuckets
 from relaytree.testbed.history.lag import record_scheduling_lag
 from relaytree.testbed.history.tables import LINK_BYTES
 
-TICK_S = 0.001
+MIN_TICK_S = 0.001
+# A tick adds up to twice its duration to a hop. Beyond this size it grows, to leave the CPUs to the nodes.
+_PROCESS_COUNT_AT_MIN_TICK = 350
 # A link's rate is its mean over a common keyframe interval.
 RATE_WINDOW_S = 2.0
 _SAMPLES_PER_RATE_WINDOW = 4
@@ -77,9 +79,10 @@ async def _serve_until_terminated(state: StateDirectory, emulator: ProcessLayout
         await server.start(emulator.http_address)
         stack.push_async_callback(server.close)
         gc.freeze()
+        tick_s = MIN_TICK_S * max(1.0, len(layout.processes) / _PROCESS_COUNT_AT_MIN_TICK)
         while not terminated.is_set():
             proxy.run_tick()
-            await asyncio.sleep(TICK_S)
+            await asyncio.sleep(tick_s)
 
 
 def _create_server(state: StateDirectory, proxy: DelayProxy) -> HttpServer:
