@@ -10,7 +10,7 @@ from contextlib import suppress
 import uvloop
 
 from relaytree.model.errors import unwrap_expected_errors
-from relaytree.runtime.process_control import ignore_sighup
+from relaytree.runtime.logs import reopen_event_logs_on_sighup
 
 # A full collection walks every connection and report, and stalls the event loop; this makes it rare.
 _GARBAGE_COLLECTION_THRESHOLDS = (50_000, 10, 20)
@@ -31,7 +31,7 @@ def run_until_terminated(coroutine: Coroutine[None, None, None]) -> None:
         task = asyncio.create_task(coroutine)
         for signal_number in (signal.SIGTERM, signal.SIGINT):
             asyncio.get_running_loop().add_signal_handler(signal_number, task.cancel)
-        ignore_sighup()
+        reopen_event_logs_on_sighup()
         with suppress(asyncio.CancelledError):
             await task
 

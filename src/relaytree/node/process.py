@@ -19,8 +19,7 @@ from relaytree.node.control.switchover_requests import SwitchoverRequests
 from relaytree.node.io.transport import NetworkNode
 from relaytree.node.server import serve_api
 from relaytree.runtime.config import ProcessOptions, load_config, load_process_config
-from relaytree.runtime.logs import EventLog, configure_logging, flush_logs
-from relaytree.runtime.process_control import ignore_sighup
+from relaytree.runtime.logs import EventLog, configure_logging, flush_logs, reopen_event_logs_on_sighup
 
 # Net allocations between collections. Frames are tracked objects that expire in batches; below the size of a batch,
 # the collector would traverse the whole replay buffer every few seconds and find nothing.
@@ -49,7 +48,7 @@ async def serve_node(options: ProcessOptions, event_log: EventLog) -> None:
     loop.set_exception_handler(_handle_loop_exception)
     for signal_number in (signal.SIGTERM, signal.SIGINT):
         loop.add_signal_handler(signal_number, signal_received.set)
-    ignore_sighup()
+    reopen_event_logs_on_sighup()
     event_log.record_event("process_started")
     node = NetworkNode(options, process_config.link_secret, credentials, event_log)
     node.schedule_processing()

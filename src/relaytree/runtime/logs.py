@@ -1,13 +1,16 @@
 """JSON logs on standard error, and the event log that the promise checker reads."""
 
+import asyncio
 import atexit
 import contextlib
 import io
 import logging
 import os
+import signal
 import sys
 import threading
 import time
+import weakref
 from collections import deque
 from pathlib import Path
 from typing import TextIO, cast
@@ -108,8 +111,9 @@ class EventLog:
     """Appends each event with one unbuffered write, so that it survives SIGKILL. With no `path` it records nothing."""
 
     def __init__(self, path: Path | None, process_name: str) -> None:
-        self._process_name = process_name
-        self._descriptor = None if path is None else os.open(path, os.O_WRONLY | os.O_APPEND | os.O_CREAT, 0o644)
+        self._path, self._process_name = path, process_name
+        self._descriptor = None if path is None else _open_for_appending(path)
+        _event_logs.add(self)
 
     @property
     def is_enabled(self) -> bool:
@@ -120,7 +124,35 @@ class EventLog:
             record = {"event": event, "time_s": time.time(), "process": self._process_name, **fields}
             _write_or_discard(self._descriptor, msgspec.json.encode(record) + b"\n")
 
+    def reopen(self) -> None:
+        """Continue in a new file after a rotation has renamed the old one."""
+        if self._path is not None and self._descriptor is not None:
+            try:
+                descriptor = _open_for_appending(self._path)
+            except OSError as error:
+                structlog.get_logger().warning("event_log_not_reopened", error=str(error))
+            else:
+                self.close()
+                self._descriptor = descriptor
+
     def close(self) -> None:
         if self._descriptor is not None:
             os.close(self._descriptor)
             self._descriptor = None
+
+
+_event_logs: weakref.WeakSet[EventLog] = weakref.WeakSet()
+
+
+def _open_for_appending(path: Path) -> int:
+    return os.open(path, os.O_WRONLY | os.O_APPEND | os.O_CREAT, 0o644)
+
+
+def reopen_event_logs_on_sighup() -> None:
+    """Log rotation and certificate hooks send it. Unlike SIG_IGN, a handler is not inherited by a starting worker."""
+
+    def reopen_event_logs() -> None:
+        for event_log in _event_logs:
+            event_log.reopen()
+
+    asyncio.get_running_loop().add_signal_handler(signal.SIGHUP, reopen_event_logs)

@@ -1,6 +1,5 @@
 """Signal dispositions, and Linux's prctl(2)."""
 
-import asyncio
 import ctypes
 import signal
 
@@ -11,11 +10,6 @@ call_prctl = ctypes.CDLL(None).prctl
 def set_parent_death_signal() -> None:
     """Make the kernel kill this process, even while it is stopped, when the thread that started it exits."""
     call_prctl(_PR_SET_PDEATHSIG, signal.SIGKILL)
-
-
-def ignore_sighup() -> None:
-    """Log rotation and certificate hooks send it. Unlike SIG_IGN, a handler is not inherited by a starting worker."""
-    asyncio.get_running_loop().add_signal_handler(signal.SIGHUP, lambda: None)
 
 
 def ignore_group_signals() -> None:

@@ -16,6 +16,7 @@ from relaytree.controller.admin.billed_log import BilledLog
 from relaytree.controller.admin.health import HealthMonitor
 from relaytree.controller.admin.problems import ProblemKind
 from relaytree.controller.admin.routes import AdminApi
+from relaytree.controller.admin.scrape_targets import handle_targets_request
 from relaytree.controller.dashboard.routes import Dashboard
 from relaytree.controller.planner.credential_file import CredentialFile
 from relaytree.controller.planner.planning_loop import PlanningLoop
@@ -75,6 +76,7 @@ async def serve_planner(
         http_server = HttpServer(authorizer, lambda: _get_unready_reason(replica, service))
         http_server.confirm_error = partial(service.confirmations.confirm_token_error, options.name)
         _add_routes(http_server, replica, service)
+        http_server.add_route("GET", "/v1/targets", "admin", partial(handle_targets_request, options, replica))
         health_monitor = HealthMonitor(options.name, config, replica, service, billed_log.problems)
         admin_api = AdminApi(config, settings, replica, billed_log, service, health_monitor)
         admin_api.credential_file = credential_file

@@ -1,0 +1,44 @@
+"""Prometheus's HTTP service discovery. Every replica answers from its saved plan, so it works without a leader."""
+
+from urllib.parse import urlsplit
+
+from aiohttp import web
+
+from relaytree.controller.planner.replica import PlannerReplica
+from relaytree.model.topology import Node, Topology
+from relaytree.runtime.config import ClusterConfig, ProcessOptions, load_config
+from relaytree.runtime.http import HttpError, create_json_response
+from relaytree.runtime.identity import FIRST_NODE_HTTP_PORT
+
+
+async def handle_targets_request(options: ProcessOptions, replica: PlannerReplica, _: web.Request) -> web.Response:
+    if replica.saved.plan is None:  # After an error, Prometheus keeps its previous list.
+        raise HttpError(503, "no_epoch", "no epoch is saved yet")
+    return create_json_response(list_targets(load_config(options.config_directory), replica.saved.plan.topology))
+
+
+def list_targets(config: ClusterConfig, topology: Topology) -> list[dict[str, object]]:
+    scheme = "https" if config.http_tls else "http"
+    return [
+        *(
+            _create_target(f"{scheme}://{endpoint.http_address}", endpoint.name, role, endpoint.site)
+            for role, endpoints in (("planner", config.planners), ("frontend", config.frontends))
+            for endpoint in endpoints
+        ),
+        *(
+            _create_target(_get_node_url(node, scheme), node.name, node.role, topology.sites[node.site].name)
+            for node in topology.nodes
+            if not node.is_removed
+        ),
+    ]
+
+
+def _get_node_url(node: Node, scheme: str) -> str:
+    assert node.address is not None
+    return node.http_url or f"{scheme}://{node.address.rpartition(':')[0]}:{FIRST_NODE_HTTP_PORT}"
+
+
+def _create_target(url: str, name: str, role: str, site: str) -> dict[str, object]:
+    parts = urlsplit(url)
+    location = {"__scheme__": parts.scheme, "__metrics_path__": f"{parts.path.rstrip('/')}/metrics"}
+    return {"targets": [parts.netloc], "labels": {"instance": name, "role": role, "site": site, **location}}
