@@ -29,7 +29,8 @@ publishers' stalls that moved from the partial simulator passed at once. Those o
 ## The checker's own errors
 
 - `numbering` rejected an origin that became active again without a gap (4 of the first 30 seeds).
-- `gap` rejected a failover's marker where faults of edges or trunks had left the former origin no path.
+- `gap` rejected a failover's marker where faults of edges or trunks had left the former origin no path. That correction was wider than
+  promise 1. It now applies only if cuts separate the two origins; the counts below are from the wider rule.
 - A drained origin counted as the source of a path. With the previous correction, that lowered the failures below from 74 to 69.
 
 ## Failed seeds

@@ -7,9 +7,8 @@ from tests.node.core.test_origin_changes import EDGES, LIMIT_KBPS, ORIGINS, TwoO
 from tests.node.core.test_switchovers import BACKUP, SwitchoverOverlay
 
 
-@pytest.mark.parametrize("seed", range(1, 9))
-@pytest.mark.parametrize("is_buffered_at_edge", [True, False])
-def test_buffered_frames_precede_the_gap(is_buffered_at_edge, seed):
+def resume_after_failover(is_buffered_at_edge, seed):
+    """Return the overlay, the gap of an uninterrupted viewer, and a viewer that has resumed from before it."""
     overlay = TwoOriginOverlay(seed=seed)
     overlay.network.run_for(0.5)
     first_sink = overlay.add_viewer(EDGES[0])
@@ -21,6 +20,18 @@ def test_buffered_frames_precede_the_gap(is_buffered_at_edge, seed):
     edge = EDGES[0] if is_buffered_at_edge else other_edge
     sink = overlay.add_viewer(edge, after_sequence=expected_gap.first_sequence - 6)
     overlay.network.run_for(0.4)
+    return overlay, expected_gap, sink
+
+
+@pytest.mark.xfail(reason="E3", strict=True, raises=AssertionError)
+def test_resume_at_an_edge_outside_the_former_tree_is_not_refused():
+    assert [resume_after_failover(False, seed)[2].refusal for seed in range(1, 9)] == [None] * 8
+
+
+@pytest.mark.parametrize("seed", range(1, 9))
+@pytest.mark.parametrize("is_buffered_at_edge", [True, False])
+def test_buffered_frames_precede_the_gap(is_buffered_at_edge, seed):
+    overlay, expected_gap, sink = resume_after_failover(is_buffered_at_edge, seed)
     if sink.refusal is not None:  # The client asks another edge.
         assert (is_buffered_at_edge, sink.refusal.reason, sink.gaps) == (False, "capacity", [])
         sink = overlay.add_viewer(EDGES[0], after_sequence=expected_gap.first_sequence - 6)

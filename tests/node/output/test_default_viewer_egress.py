@@ -28,21 +28,25 @@ def test_viewer_limit(egress_mbps, viewer_egress_mbps, expected_mbps) -> None:
     assert node.viewer_limit_mbps == expected_mbps
 
 
-async def test_burst_without_viewer_egress_mbps_does_not_delay_admitted_viewers(monkeypatch) -> None:
-    """The network is one queue that carries 50 streams of 4 Mbit/s, which is the edge's `egress_mbps`."""
+@pytest.mark.parametrize(
+    "egress_mbps", [200, pytest.param(1000, marks=pytest.mark.xfail(reason="K30", strict=True, raises=AssertionError))]
+)
+async def test_burst_without_viewer_egress_mbps_does_not_delay_admitted_viewers(monkeypatch, egress_mbps) -> None:
+    """The network is one queue that carries 50 streams of 4 Mbit/s."""
     queue_delays_s = [0.0]
     monkeypatch.setattr(Connection, "count_congested_bytes", lambda _connection: int(queue_delays_s[-1] * 500_000))
     async with serve_live_edge() as edge:
-        set_egress(edge.node, 200)
+        set_egress(edge.node, egress_mbps)
         await asyncio.gather(*(edge.subscribe() for _ in range(40)))
-        assert edge.node.data_plane.viewer_load.get_free_share() == pytest.approx(0.2, abs=0.01)
+        free_share = edge.node.data_plane.viewer_load.get_free_share()
         burst = asyncio.gather(*(edge.subscribe() for _ in range(55)), return_exceptions=True)
         for _ in range(100):
             await asyncio.sleep(0.02)
             queue_delays_s.append(max(queue_delays_s[-1] + 0.02 * (edge.node.data_plane.viewer_count / 50 - 1), 0))
         await burst
+        assert max(queue_delays_s) < 0.4
         assert edge.node.data_plane.viewer_count >= 49
-    assert max(queue_delays_s) < 0.4
+    assert free_share == pytest.approx(1 - 160 / egress_mbps, abs=0.01)
 
 
 @pytest.mark.parametrize("name", ["curlew-24", "curlew-300"])
