@@ -1,9 +1,14 @@
 """Fault tests on virtual time."""
 
-import msgspec
+from collections import defaultdict
 
+import msgspec
+import numpy as np
+
+from relaytree.model.scenario import DEMAND_DTYPE, Scenario
 from relaytree.testbed.checker.observations import Observations
 from relaytree.testbed.checker.streams import Stream, read_pairs
+from relaytree.testbed.checker.violations import SAFETY_KINDS
 from relaytree.testbed.cluster.provisioning import ClusterSettings
 from relaytree.testbed.history.manifest import LoadSettings
 from relaytree.testbed.history.run import read_run_history
@@ -22,6 +27,35 @@ def simulate_scenario(scenario, directory, duration_s, script=None, load=None, c
     """
     settings = RunSettings(duration_s, load or LoadSettings(warm_up_s=1), cluster or ClusterSettings())
     return run_on_virtual_time(VirtualRun(scenario, settings, Conditions(**conditions), script), directory)
+
+
+def simulate_viewers(directory, topology, demand, duration_s, script=None, seed=1):
+    """Return the requests by (channel, edge). `demand` has the rows of demand.csv. Only safety rules are checked."""
+    scenario, requests = Scenario(topology, np.array(sorted(demand), DEMAND_DTYPE)), defaultdict(list)
+    report, _ = simulate_scenario(scenario, directory, duration_s, script, LoadSettings(warm_up_s=0, seed=seed))
+    assert not SAFETY_KINDS.intersection(report.violation_counts), report.violations
+    for stream in read_streams(directory):
+        requests[stream.pair.channel, stream.pair.edge].append(stream)
+    return requests
+
+
+def convert_to_scenario_time_s(stream, unix_time_s):
+    return unix_time_s - stream.pair.observations.manifest.start_time_s
+
+
+def list_late_times_s(streams, bound_s=0.4):
+    """Return the scenario times at which frames arrived after over `bound_s`, except for the cached ones of a start."""
+    return [
+        convert_to_scenario_time_s(stream, time_s)
+        for stream in streams
+        for time_s in stream.receive_times_s[stream.delays_s > bound_s]
+        if time_s > stream.first_frame_time_s
+    ]
+
+
+async def pause_planners(run):
+    for planner in run.cluster.file.select_processes("planner"):
+        await run.injector.apply_fault("pause", "planner:leader", [planner.name])
 
 
 def play_stored_run(scenario_directory, output_directory) -> Report:

@@ -55,6 +55,7 @@ class VirtualCluster(LocalCluster):
         file = ClusterFile(msgspec.structs.asdict(load_tokens(state.config_directory)), records)
         super().__init__(state, topology, file)
         self._network, self._scheduler, network.paths = network, network.scheduler, EmulatedNetwork(layout)
+        self._delays_ms = layout.delays_ms
         self._rate_samples: deque[tuple[float, Counter[tuple[int, int]]]] = deque(maxlen=RATE_SAMPLE_COUNT)
         self._record_rate_sample()
         self._processes = {name: self._create_process(name, is_first_start=True) for name in self.machines}
@@ -71,6 +72,11 @@ class VirtualCluster(LocalCluster):
 
     async def set_network_faults(self, faults: NetworkFaults) -> None:
         self._network.set_faults(faults)
+
+    def set_site_delay(self, source_site: int, target_site: int, delay_ms: float) -> None:
+        """Change the real delay in one direction. The topology keeps the declared one."""
+        self._delays_ms[source_site][target_site] = delay_ms
+        self._network.update_delays()
 
     async def fetch_link_rates(self) -> dict[tuple[int, int], float]:
         time_s, link_bytes = self._rate_samples[0]

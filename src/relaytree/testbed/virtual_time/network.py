@@ -39,6 +39,12 @@ class Network:
         for flow in self.cluster_flows:
             flow.apply_faults()
 
+    def update_delays(self) -> None:
+        """Apply the present delays of `paths` to the later packets of every connection."""
+        for flow in self.cluster_flows:
+            assert flow.endpoints is not None
+            flow.delay_s = self.paths.get_delay_s(*flow.endpoints)
+
     def draw_jitter_s(self) -> float:
         return self._jitter_generator.random() * self.conditions.jitter_ms / 1000
 
