@@ -29,8 +29,6 @@ START_GRANT_INTERVAL_S = 1.5 * PLANNER_HEARTBEAT_INTERVAL_S
 START_PLANNING_TIMEOUT_S = LEADER_SILENCE_TIMEOUT_S
 # A frontend that has missed a heartbeat of the leader takes the saved epochs from the followers.
 FOLLOWER_FALLBACK_TIMEOUT_S = 1.5 * PLANNER_HEARTBEAT_INTERVAL_S
-# Nodes that an epoch does not affect learn its number in a pass over all nodes, which runs at most at this interval.
-FULL_PASS_INTERVAL_S = 0.4 * REPORT_INTERVAL_S
 
 # Failure detection. See journal/failure-detection.md.
 

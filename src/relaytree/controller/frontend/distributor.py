@@ -7,14 +7,14 @@ from dataclasses import dataclass
 from msgspec.structs import replace
 
 from relaytree.controller.frontend.update_builder import UpdateBuilder
-from relaytree.controller.timing import BATCH_DELAY_S, FULL_PASS_INTERVAL_S, TICK_INTERVAL_S
+from relaytree.controller.timing import BATCH_DELAY_S, TICK_INTERVAL_S
 from relaytree.model.control_messages import NodeMessage, ReportRequest, StartRequest
 from relaytree.model.credentials import SignedCredentials
 from relaytree.model.lost_epochs import EpochSkip
 from relaytree.model.plan_delta import PlanDelta, PlanDeltaError
 from relaytree.runtime.messages import MessageConnection
 
-# How long sending holds the event loop. Urgent updates get as much time as the loop's other work took meanwhile: a
+# How long sending holds the event loop. Updates get as much time as the loop's other work took meanwhile: a
 # repair epoch is due just when the nodes of a lost frontend arrive with their TLS handshakes.
 _MIN_SEND_DURATION_S = BATCH_DELAY_S
 _MAX_SEND_DURATION_S = 2 * TICK_INTERVAL_S
@@ -37,6 +37,9 @@ class NodeSession:
 class Distributor:
     """Sends each node at most one update at a time, built when its connection can take it, so nothing queues here.
 
+    An epoch goes at once to the nodes that it concerns, and to those that wait for one. Any other node gets it with the
+    acknowledgement of its next report or heartbeat, for which it wakes up anyway.
+
     A starting node first waits for an epoch that the leader planned after the node's hello. That epoch is at least as
     new as any that an earlier process of the node adopted, and it names an origin's incarnation.
 
@@ -58,10 +61,7 @@ class Distributor:
         self._is_request_outdated = False
         # Ordered sets.
         self._urgent_sessions: dict[NodeSession, None] = {}
-        self._other_sessions: dict[NodeSession, None] = {}
         self._congested_sessions: dict[NodeSession, None] = {}
-        self._full_pass_epoch = 0
-        self._next_full_pass_time_s = 0.0
         self._has_work = asyncio.Event()
 
     @property
@@ -117,19 +117,16 @@ class Distributor:
         self._is_request_outdated = False
         return True
 
-    def handle_tick(self, now_s: float) -> None:
+    def retry_congested_sessions(self) -> None:
         congested_sessions, self._congested_sessions = self._congested_sessions, {}
         self.schedule_updates(list(congested_sessions))
-        if self._full_pass_epoch < self.epoch and now_s >= self._next_full_pass_time_s and not self._other_sessions:
-            self._full_pass_epoch, self._next_full_pass_time_s = self.epoch, now_s + FULL_PASS_INTERVAL_S
-            self._other_sessions = dict.fromkeys(self.sessions.values())
-            self._has_work.set()
 
     async def run(self) -> None:
+        sessions = self._urgent_sessions
         while True:
             await self._has_work.wait()
             duration_s = _MIN_SEND_DURATION_S
-            while sessions := self._urgent_sessions or self._other_sessions:
+            while sessions:
                 end_time_s = time.monotonic() + duration_s
                 while sessions and time.monotonic() < end_time_s:
                     session = next(iter(sessions))
@@ -137,9 +134,17 @@ class Distributor:
                     self._send_update(session)
                 yield_time_s = time.monotonic()
                 await asyncio.sleep(0)
-                elapsed_s = time.monotonic() - yield_time_s if self._urgent_sessions else 0.0
-                duration_s = min(max(elapsed_s, _MIN_SEND_DURATION_S), _MAX_SEND_DURATION_S)
+                duration_s = min(max(time.monotonic() - yield_time_s, _MIN_SEND_DURATION_S), _MAX_SEND_DURATION_S)
             self._has_work.clear()
+
+    def handle_request(self, session: NodeSession) -> None:
+        """Call this before acknowledging a report or a heartbeat. The update must not overtake the urgent ones."""
+        if session.node is None or (session.epoch or 0) >= self.epoch:
+            return
+        if self._urgent_sessions:
+            self._urgent_sessions[session] = None
+        else:
+            self._send_update(session)
 
     def _request_start(self, session: NodeSession) -> None:
         self._start_request_ids[session] = self._next_request_id

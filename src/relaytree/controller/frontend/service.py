@@ -177,10 +177,10 @@ class Frontend:
 
     def _handle_node_message(self, session: NodeSession, message: NodeMessage) -> None:
         session.last_message_time_s = self._now_s
-        if isinstance(message, SequencedReport):
-            self._handle_report(session, message)
-            session.connection.send_encoded(self._encoded_acknowledgement)
-        elif isinstance(message, Heartbeat):
+        if isinstance(message, SequencedReport | Heartbeat):
+            if isinstance(message, SequencedReport):
+                self._handle_report(session, message)
+            self.distributor.handle_request(session)
             session.connection.send_encoded(self._encoded_acknowledgement)
         elif isinstance(message, ProbeResult):
             self._handle_probe_result(session, message)
@@ -209,6 +209,8 @@ class Frontend:
         if state.blocked_channels or state.suspected_sources or state.descriptors or state.is_draining:
             self.distributor.waiting_nodes.add(node)
             self._schedule_flush()
+        elif state.is_awaiting_epoch:
+            self.distributor.waiting_nodes.add(node)
         else:
             self.distributor.waiting_nodes.discard(node)
         if session.connection.peer.role == "origin":  # A failover or a switchover may wait for the report.
@@ -300,7 +302,7 @@ class Frontend:
                 self._complete_probe(probe_id, ProbeOutcome.NOT_CONNECTED)
             elif now_s >= probe.deadline_s:
                 self._complete_probe(probe_id, ProbeOutcome.NO_ANSWER)
-        self.distributor.handle_tick(now_s)
+        self.distributor.retry_congested_sessions()
         has_new_request = self.distributor.update_start_request()
         earliest_time_s = now_s - DISCONNECTION_TIMEOUT_S
         has_node_contact = any(session.last_message_time_s > earliest_time_s for session in self._sessions.values())

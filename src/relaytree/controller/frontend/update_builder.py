@@ -46,7 +46,7 @@ class UpdateBuilder:
         self._load_topology()
 
     def apply_delta(self, delta: PlanDelta, epoch_hash: str) -> set[int]:
-        """Advance to `delta.epoch`; return the nodes whose routes or links changed."""
+        """Advance to `delta.epoch`; return the nodes that must learn of it at once."""
         self.plan = apply_delta(self.plan, delta, overwrite_routes=True)
         self.epoch_hash = epoch_hash
         self._changes_by_base.clear()
@@ -68,10 +68,11 @@ class UpdateBuilder:
             reassigned_channels=tuple(delta.origin_assignments),
         )
         self._history.append(keys)
-        if delta.origin_assignments:
+        if delta.origin_assignments or delta.directives is not None:
             return set(range(len(self.plan.topology.nodes)))
         link_ends = _sort_distinct(keys.link_keys.view(np.uint16))
-        return set(link_ends.tolist()).union(*(self._site_nodes[site] for site in {*delta.sites, *delta.viewer_edges}))
+        nodes = {*link_ends.tolist(), *select_rows(self.plan.refusals, keys.refusal_keys)[0]["edge"].tolist()}
+        return nodes.union(*(self._site_nodes[site] for site in {*delta.sites, *delta.viewer_edges}))
 
     def has_recent_epoch(self, epoch: int, epoch_hash: str) -> bool:
         """Return whether the plan is known to descend from `epoch` with `epoch_hash`."""

@@ -28,6 +28,7 @@ from relaytree.model.credentials import SignedCredentials, has_later_rotation
 from relaytree.model.neighbors import Neighbor
 from relaytree.model.node_plan import NodePlan, NodeUpdate, StaleIndexes, decompress_update
 from relaytree.model.reports import NodeReport
+from relaytree.model.token_bucket import TokenBucket
 from relaytree.node.control.peers import PeerService, TunnelRequest
 from relaytree.node.control.sessions import RESPONSE_CHECK_INTERVAL_S, Connect, Route, Session, SessionPool
 from relaytree.node.control.tunnels import Tunnels
@@ -39,6 +40,8 @@ from relaytree.runtime.messages import MessageConnection, MessageError, connect,
 from relaytree.runtime.tls import Credentials, Identity, load_credentials
 
 MIN_URGENT_REPORT_INTERVAL_S = 0.025
+# After a burst, a node whose state keeps changing sends this many reports per second.
+URGENT_REPORTS_PER_S, URGENT_REPORT_BURST_COUNT = 8, 12
 DELAY_REPORT_INTERVAL_S = 5.0
 # Every planner replica sends its own probes through both frontends. Those within this time share one attempt.
 PROBE_SHARING_DURATION_S = 0.05
@@ -136,6 +139,8 @@ class ControlClient:
         self._previous_encoded_state = b""
         self._urgent_report_timer: asyncio.TimerHandle | None = None
         self._next_urgent_report_time_s = 0.0
+        self._urgent_report_budget = TokenBucket(self._loop.time(), URGENT_REPORT_BURST_COUNT)
+        self._urgent_report_budget.set_rate(self._loop.time(), URGENT_REPORTS_PER_S, URGENT_REPORT_BURST_COUNT)
         self._peer_probes: dict[tuple[int, float], asyncio.Task[bool | None]] = {}
         self._is_verification_due = asyncio.Event()
         self._cut_sites: tuple[str, ...] = ()
@@ -281,8 +286,9 @@ class ControlClient:
 
     def _send_urgent_report(self) -> None:
         self._urgent_report_timer = None
-        self._next_urgent_report_time_s = self._loop.time() + MIN_URGENT_REPORT_INTERVAL_S
-        self._send_report(is_snapshot=False)
+        budget, now_s = self._urgent_report_budget, self._loop.time()
+        budget.consume_tokens(now_s, self._send_report(is_snapshot=False))
+        self._next_urgent_report_time_s = now_s + max(MIN_URGENT_REPORT_INTERVAL_S, budget.compute_wait_s(1))
 
     def _send_report(self, is_snapshot: bool) -> bool:
         """Send a report to each frontend that expects reports, unless nothing changed; return whether it was sent."""

@@ -46,6 +46,8 @@ FALLBACK_DURATION_S = 5.0
 # A starting node waits this long for its first epoch, because a second connection would fetch a second snapshot.
 SECOND_CONNECTION_DELAY_S = 0.4
 _TIMER_RESOLUTION_S = 0.002
+# An event loop runs its timers before it reads. So after a wait for a CPU, the first check misses answers that arrived.
+_SILENT_CHECK_COUNT = 2
 
 Connect = Callable[[Endpoint, float], Awaitable[MessageConnection[MessageToNode]]]
 OpenTunnel = Callable[[float, bool], Awaitable[tuple[MessageConnection[MessageToNode], Neighbor]]]
@@ -63,6 +65,7 @@ class Session:
         self.is_reporting = False  # The frontend asked for reports.
         self.request_times_s: deque[float] = deque()  # Of the unacknowledged requests.
         self.response_timer: asyncio.TimerHandle | None = None
+        self.missed_check_count = 0  # The checks that have found the oldest request overdue.
         self.last_response_time_s, self.min_response_time_s = math.inf, math.inf
         self.progress_time_s = -math.inf  # Of the latest part of a large message, behind which acknowledgements wait.
         connection.progress_callback = self._record_progress
@@ -238,7 +241,7 @@ class SessionPool:
 
     def _is_answering(self, session: Session) -> bool:
         """A stricter `_is_responsive`. Asking for a tunnel can start early, because it closes no connection."""
-        return session.get_waiting_time_s(self._loop.time()) < self._get_answer_timeout_s()
+        return session.missed_check_count < _SILENT_CHECK_COUNT
 
     def _get_answer_timeout_s(self) -> float:
         return max(RESPONSE_CHECK_INTERVAL_S, self.ping_timeout_s / 2)
@@ -326,6 +329,8 @@ class SessionPool:
         if not session.request_times_s:
             raise MessageError("an acknowledgement answers no request")
         self._record_response_time(session, self._loop.time() - session.request_times_s.popleft())
+        if session.get_waiting_time_s(self._loop.time()) < self._get_answer_timeout_s():
+            session.missed_check_count = 0
         if not session.request_times_s:
             session.cancel_response_timer()
         session.has_leader, session.is_cut_off = acknowledgement.has_leader, acknowledgement.is_cut_off
@@ -356,8 +361,14 @@ class SessionPool:
         now_s = self._loop.time()
         is_short = session in self._tunnels or self._has_short_timeouts(self._sessions.index(session))
         timeout_s = self._extend_timeout(SHORT_RESPONSE_TIMEOUT_S) if is_short else LONG_TIMEOUT_S
-        self._start_response_timer(session, RESPONSE_CHECK_INTERVAL_S)
-        if now_s - due_time_s < RESPONSE_CHECK_INTERVAL_S:  # After a stall, the answer may be waiting to be read.
+        lateness_s = max(0.0, now_s - due_time_s)
+        if session.get_waiting_time_s(now_s) >= self._get_answer_timeout_s():
+            session.missed_check_count += 1
+        # On a saturated host, the request and its answer have probably waited for as long as this timer.
+        is_first_miss = session.missed_check_count == 1
+        delay_s = _TIMER_RESOLUTION_S + RESPONSE_TIME_MULTIPLE * lateness_s if is_first_miss else math.inf
+        self._start_response_timer(session, min(delay_s, RESPONSE_CHECK_INTERVAL_S))
+        if lateness_s < RESPONSE_CHECK_INTERVAL_S:  # After a stall, the answer may be waiting to be read.
             self._update_tunnel_requirement()
             is_overdue = min(session.get_waiting_time_s(now_s), now_s - session.progress_time_s) >= timeout_s
             if is_overdue and (is_short or not session.connection.has_recent_data(timeout_s)):
