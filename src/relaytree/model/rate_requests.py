@@ -42,7 +42,7 @@ def update_backlog_rate_kbps(
     """
     capacity_kbit = rate_kbps * BURST_DURATION_S + BURST_SIZE_BYTES * KBIT_PER_BYTE
     state[_DEFICIT_DURATION_S] = state[_DEFICIT_DURATION_S] + elapsed_s if deficit_kbit > capacity_kbit / 2 else 0.0
-    state[_REMAINING_S] -= elapsed_s
+    state[_REMAINING_S] = max(0.0, state[_REMAINING_S] - elapsed_s)
     if state[_REMAINING_S] <= 0:
         state[_EXTRA_KBPS] = 0.0
     is_late = deficit_kbit > capacity_kbit + rate_kbps * (queue_delay_ms / 1000 + _WAIT_TOLERANCE_S)

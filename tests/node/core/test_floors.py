@@ -6,6 +6,7 @@ import msgspec
 import pytest
 
 from relaytree.model.topology import Channel
+from relaytree.node.core.forwarding import rate_requests
 from relaytree.node.core.shortage import floors
 from tests.support.forwarding.overlay import Overlay, compute_limit_kbps
 
@@ -66,6 +67,7 @@ def test_independent_channels_get_no_floor(disturbance):
 
 def test_variable_channels_that_start_together_get_no_floor(monkeypatch):
     monkeypatch.setattr(floors, "_has_burst", lambda _link: True)
+    monkeypatch.setattr(rate_requests, "is_link_settled", lambda _link, _now_s: False)
     overlay = create_overlay(phase_step_s=0.01, size_deviation=0.3)
     for _ in range(9):  # Until just before the first keyframes.
         overlay.network.run_for(0.1)
@@ -76,6 +78,7 @@ def test_variable_channels_that_start_together_get_no_floor(monkeypatch):
 def test_backlog_that_precedes_the_first_viewer_gives_no_floor_for_its_whole_size(monkeypatch):
     """The origin does not pace a channel without a subscription, so the replay buffer has 4 s in one instant."""
     monkeypatch.setattr(floors, "_has_burst", lambda _link: True)
+    monkeypatch.setattr(rate_requests, "is_link_settled", lambda _link, _now_s: False)
     overlay = Overlay(3, [msgspec.structs.replace(CHANNEL, name=f"channel-{index}") for index in range(CHANNEL_COUNT)])
     overlay.set_plan(ROUTES, LIMIT_KBPS)
     network, origin = overlay.network, overlay.get_process(0)

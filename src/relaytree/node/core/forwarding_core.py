@@ -10,13 +10,14 @@ from collections import deque
 from collections.abc import Callable, Mapping, Set
 from operator import attrgetter
 
-from relaytree.model.node_plan import NodePlan, NodeUpdate, StaleIndexes
+from relaytree.model.node_plan import LINK_FORMAT, Link, NodePlan, NodeUpdate, StaleIndexes
 from relaytree.model.rate_requests import Purpose
 from relaytree.model.refusal import Refusal
 from relaytree.model.reports import NodeReport
 from relaytree.model.sizing import Descriptor
 from relaytree.node.core import reporting
 from relaytree.node.core.buffers.ranges import OPEN_END, FrameRange
+from relaytree.node.core.check_schedule import MAX_CHECK_INTERVAL_S
 from relaytree.node.core.connections.operations import LinkManager
 from relaytree.node.core.forwarding import spare_rates
 from relaytree.node.core.links.shaper import Clock
@@ -47,8 +48,6 @@ from relaytree.node.timing import (
 
 # Each check trims the replay buffers of a share of the channels, so that all are visited within this time.
 TRIM_INTERVAL_S = 2.0
-# A check runs up to this much early if the node is awake anyway, which saves a wake-up.
-CHECK_ADVANCE_S = 0.3 * CHECK_INTERVAL_S
 # A check that is later than this means that the process was not running.
 STALL_THRESHOLD_S = 0.6 * CHECK_INTERVAL_S
 
@@ -66,35 +65,37 @@ class ForwardingCore:
         self._downstreams = DownstreamManager(node, self._origin, self._upstreams)
         self.links = LinkManager(node, self._upstreams, self._downstreams)
         self._floors = FloorMonitor(node)
-        self._check_time_s = math.inf
-        self._running_time_s = math.inf  # The node has stalled if it finds the clock far past this time.
+        self._check_time_s = self._stall_end_s = -math.inf  # Of the latest check, and of the latest stall.
         self._pause_end_s = math.inf  # Of a stall that has closed the connections, until its streams are checked.
         self._trim_order: deque[Channel] = deque()
+        self._trim_time_s = 0.0  # The earliest start of the next round.
+        self._was_polling = False  # The previous check asked for this one after `CHECK_INTERVAL_S`.
         self._shedder = LoadShedder(node, self._upstreams, self._downstreams)
         self._poll_time_s = self._poll_interval_s = math.inf  # The interval is the shortest since the last check.
         self._changed_viewer_counts: dict[int, int] = {}
         self._origin_change_times_s: dict[int, float] = {}  # By channel.
         node.plan.stale_index_callbacks.append(self._discard_indexes)
+        node.checks.request_check(clock())
 
     # The driver's methods.
 
     def observe_time(self) -> float:
         """Return the time. Call this before passing on received bytes, which are stale after a long pause."""
         now_s = self.state.clock()
-        if now_s > self._running_time_s + STALL_THRESHOLD_S:
-            self.links.handle_own_stall(now_s - self._running_time_s)
-            self._origin.handle_own_stall(now_s - self._running_time_s + CHECK_INTERVAL_S)
-            self.state.overload.record_stall(now_s - self._running_time_s, now_s)
-            if now_s > self._running_time_s + PARENT_TIMEOUT_S:
+        if now_s > self.state.checks.deadline_s + STALL_THRESHOLD_S and now_s > self._stall_end_s + STALL_THRESHOLD_S:
+            stall_s, self._stall_end_s = now_s - max(self.state.checks.deadline_s, self._stall_end_s), now_s
+            self.links.handle_own_stall(stall_s)
+            self._origin.handle_own_stall(stall_s + CHECK_INTERVAL_S)
+            self.state.overload.record_stall(stall_s, now_s)
+            if stall_s > PARENT_TIMEOUT_S:
                 self._pause_end_s = now_s
-            self._running_time_s = now_s
         return now_s
 
     def process_events(self) -> float:
         """Act on everything since the last call, and write to the connections. Return the time of the next call."""
         node, now_s = self.state, self.observe_time()
         self._poll_interval_s, self._poll_time_s = min(self._poll_interval_s, now_s - self._poll_time_s), now_s
-        if now_s >= self._check_time_s - CHECK_ADVANCE_S:
+        if now_s >= node.checks.earliest_time_s:
             self._run_checks(now_s)
         if self.links.incoming.reconnect_times_s:
             self.links.incoming.reconnect_due_links(now_s)
@@ -102,14 +103,15 @@ class ForwardingCore:
             spare_rates.answer_polls(node, now_s)
         release_delay_s = self._origin.release_waiting_frames(now_s)
         while node.changed_channels:
+            node.checks.request_check(now_s)
             channels, node.changed_channels = node.changed_channels, {}
             for channel in sorted(channels, key=_get_viewer_count, reverse=True):  # The most watched ask first.
                 if node.channels.get(channel.index) is channel:
                     self._update_channel(channel, now_s)
         flush_delay_s = min(self.links.flush_links(node.clock(), read_time_s=now_s), release_delay_s)
-        if self._check_time_s == math.inf and (node.channels or node.active_outgoing_links or self._may_be_origin()):
-            self._check_time_s = self._running_time_s = now_s + CHECK_INTERVAL_S
-        return min(now_s + flush_delay_s, self._check_time_s, *self.links.incoming.reconnect_times_s.values())
+        if flush_delay_s < math.inf or node.spare_polls or self.links.incoming.partial_links:
+            node.checks.request_check(now_s)
+        return min(now_s + flush_delay_s, node.checks.deadline_s, *self.links.incoming.reconnect_times_s.values())
 
     def is_awaiting_answer(self) -> bool:
         """Return whether a child waits for the answer to a request. A long tick would delay it on every hop."""
@@ -314,9 +316,10 @@ class ForwardingCore:
         self._origin.handle_epoch(update)
         self.switchovers.handle_epoch(update.origin_assignments)
         node.due_spare_polls |= {channel: None for channel, poll in node.spare_polls.items() if poll.requested_kbps}
-        # The planner revokes an envelope that an unreported join cannot carry, and withdraws its refusal of one.
-        if update.links or update.descriptors or update.refusals or plan.assignment_conflicts:
+        if self._is_report_due(update):
             node.report_callback()
+        if update.links:
+            node.checks.request_check(node.epoch_time_s)
         node.environment.schedule_processing()
 
     def create_report(self, is_snapshot: bool) -> NodeReport:
@@ -361,6 +364,18 @@ class ForwardingCore:
                 node.changed_channels.pop(channel, None)
                 node.off_primary_channels.pop(channel, None)
                 node.channel_deadlines_s.pop(channel, None)
+
+    def _is_report_due(self, update: NodeUpdate) -> bool:
+        """Return whether the planner waits for the node's state in the epoch of `update`."""
+        node = self.state
+        # The planner revokes an envelope that an unreported join cannot carry, and withdraws its refusal of one.
+        if update.base_epoch is None or update.refusals or node.plan.assignment_conflicts:
+            return True
+        if not node.channels.keys().isdisjoint(update.descriptors):
+            return True
+        rows = map(Link._make, LINK_FORMAT.iter_unpack(update.links))
+        is_unsettled = node.off_primary_channels or node.changed_channels or self.links.outgoing.busy_links
+        return any(is_unsettled or row.limit_kbps < row.reserved_kbps for row in rows)
 
     def _select_affected_channels(self, update: NodeUpdate) -> list[Channel]:
         node, site = self.state, update.site
@@ -427,28 +442,43 @@ class ForwardingCore:
         return plan.epoch is None or plan.directory.nodes[plan.index].role == "origin"
 
     def _run_checks(self, now_s: float) -> None:
-        node = self.state
-        is_check_required = self.links.check_links(now_s) or bool(node.channels) or self._may_be_origin()
-        self._check_time_s = self._running_time_s = now_s + CHECK_INTERVAL_S if is_check_required else math.inf
-        self._origin.send_due_keepalives(now_s)
-        self.switchovers.stop_due_channels(now_s)
-        self.switchovers.repeat_end_marks(now_s)
-        spare_rates.expire_polls(node, now_s)
-        self._floors.check_links(now_s)
-        for channel, deadline_s in node.channel_deadlines_s.items():
-            if deadline_s <= now_s:
+        node, elapsed_s, self._check_time_s = self.state, now_s - self._check_time_s, now_s
+        deadline_s = self.links.check_links(now_s)
+        is_polling = self._may_be_origin()
+        if is_polling:
+            self._origin.send_due_keepalives(now_s)
+            self.switchovers.stop_due_channels(now_s)
+            self.switchovers.repeat_end_marks(now_s)
+        if node.spare_polls:
+            spare_rates.expire_polls(node, now_s)
+        deadline_s = min(deadline_s, self._floors.check_links(self.links.outgoing.busy_links, now_s))
+        for channel, time_s in node.channel_deadlines_s.items():
+            if time_s <= now_s:
                 node.mark_changed(channel)
+            deadline_s = min(deadline_s, time_s)
         if now_s >= self._pause_end_s + PAUSE_RECOVERY_TIMEOUT_S:
             self._end_paused_streams()
-        node.channel_table.expire_frames(now_s)
-        # A process with a CPU quota runs once in each period of 100 ms, even if it keeps up.
-        self._shedder.check_load(max(0.0, self._poll_interval_s - HEARTBEAT_INTERVAL_S), now_s)
-        self._poll_interval_s = math.inf
-        if not self._trim_order:
-            self._trim_order.extend(node.channels.values())
-        share = math.ceil(len(node.channels) * CHECK_INTERVAL_S / TRIM_INTERVAL_S) or len(self._trim_order)
-        for _ in range(min(share, len(self._trim_order))):
-            self._trim_order.popleft().buffer.trim_positions()
+        if node.channels:
+            deadline_s = min(deadline_s, now_s + MAX_CHECK_INTERVAL_S)
+            self._expire_frames(elapsed_s, now_s)
+        if is_polling or self._shedder.is_check_required(now_s):
+            # A process with a CPU quota runs once in each period of 100 ms, even if it keeps up.
+            poll_lag_s = self._poll_interval_s - HEARTBEAT_INTERVAL_S if self._was_polling else 0.0
+            self._shedder.check_load(max(0.0, poll_lag_s), now_s)
+            deadline_s, is_polling = now_s, True
+        self._poll_interval_s, self._was_polling = math.inf, is_polling
+        node.checks.set_deadline(min(deadline_s, self._pause_end_s + PAUSE_RECOVERY_TIMEOUT_S), now_s)
+
+    def _expire_frames(self, elapsed_s: float, now_s: float) -> None:
+        channels = self.state.channels
+        self.state.channel_table.expire_frames(now_s)
+        if not self._trim_order and now_s >= self._trim_time_s:
+            self._trim_order.extend(channels.values())
+            self._trim_time_s = now_s + TRIM_INTERVAL_S
+        if self._trim_order:
+            share = math.ceil(len(channels) * min(1.0, elapsed_s / TRIM_INTERVAL_S))
+            for _ in range(min(share, len(self._trim_order))):
+                self._trim_order.popleft().buffer.trim_positions()
 
     def _end_paused_streams(self) -> None:
         pause_end_s, self._pause_end_s = self._pause_end_s, math.inf

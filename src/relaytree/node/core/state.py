@@ -21,6 +21,7 @@ from relaytree.node.core.buffers.ranges import FrameRange
 from relaytree.node.core.buffers.replay_buffer import ReplayBuffer
 from relaytree.node.core.buffers.replay_queue import QueuedFrame
 from relaytree.node.core.channel_parts import CatchUpState, SlowdownState, StreamState, ViewerState
+from relaytree.node.core.check_schedule import CheckSchedule
 from relaytree.node.core.links.bottleneck import BottleneckDetector
 from relaytree.node.core.links.capacity import CapacityEstimator
 from relaytree.node.core.links.clock_offset import ClockOffsetEstimator
@@ -543,6 +544,8 @@ class NodeState:
         self.incarnation = generator.getrandbits(62)
         self.plan = NodePlan(name)
         self.epoch_time_s = -math.inf  # When the latest epoch was adopted.
+        self.awaited_epoch = 0  # The latest that a child has named.
+        self.checks = CheckSchedule()
         self.counters = NodeCounters()
         self.is_draining = False
         self.has_leader = True  # A planner that can save epochs receives the node's reports.
@@ -586,6 +589,14 @@ class NodeState:
         """Have the next `process_events` bring the channel's subscriptions in line with its state."""
         self.changed_channels[channel] = None
         channel.leave_hot_path()
+
+    def await_epoch(self, epoch: int) -> bool:
+        """Return whether the node lacks `epoch`. If so, ask for it: an epoch that concerns only a child comes late."""
+        is_missing = epoch > (self.plan.epoch or 0)
+        if is_missing and epoch > self.awaited_epoch:
+            self.awaited_epoch = epoch
+            self.report_callback()
+        return is_missing
 
     def note_viewer_count(self, channel: Channel) -> None:
         """Have the parent told of the channel's `total_viewer_count` if that has changed enough."""

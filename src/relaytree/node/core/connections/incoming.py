@@ -12,6 +12,7 @@ from relaytree.node.core.subscriptions.upstream import UpstreamManager
 from relaytree.node.core.wire import (
     FRAME_ROUTING_HEADER,
     Heartbeat,
+    Keepalive,
     LinkProtocolError,
     MessageKind,
     Ping,
@@ -25,6 +26,7 @@ from relaytree.node.timing import (
     MAX_RETRY_DELAY_S,
     MAX_SUSPICION_EXTENSION_S,
     PARENT_TIMEOUT_S,
+    PING_INTERVAL_S,
     RECOVERY_BOUND_S,
     SUSPICION_TIMEOUT_S,
 )
@@ -32,6 +34,8 @@ from relaytree.node.timing import (
 MAX_OUTBOX_BYTES = 4 << 20
 # While a queue or a pause has made the clock offset uncertain, up to this many pings follow each other at once.
 _MAX_INITIAL_PING_COUNT = 4
+# A sparse link may send a ping this early, so that the links of a node share one wake-up for their pings.
+_PING_ADVANCE_S = PING_INTERVAL_S / 4
 
 
 class IncomingLinkManager:
@@ -41,7 +45,7 @@ class IncomingLinkManager:
         self.token_wait_end_s = 0.0  # Until this time, a frame probably waits for tokens at a parent.
         self.partial_links: set[IncomingLink] = set()  # Their last read ended inside a message, such as a keyframe.
         # The longest recent stall of the node. It means an overloaded machine, to which repairs would only add load.
-        self._stall_s = 0.0
+        self._stall_s = self._stall_time_s = 0.0
 
     def attach_source(self, source: int, epoch: int, connection: Connection | None) -> IncomingLink | None:
         """Take the result of `Environment.connect_to_source`. Return the link, or None if the connection is closed."""
@@ -134,6 +138,8 @@ class IncomingLinkManager:
                 self._handle_heartbeat(link, message, now_s)
             else:
                 self._upstreams.handle_message(link, message)
+                if not isinstance(message, Keepalive):
+                    self._node.checks.request_check(now_s)
             return
         upstream = link.upstreams.get(FRAME_ROUTING_HEADER.unpack_from(data)[1])
         if upstream is None or upstream.phase is not Phase.GRANTED:
@@ -154,6 +160,8 @@ class IncomingLinkManager:
         node = self._node
         if link.is_source_slow and not heartbeat.is_slow and not link.capacity.is_valid(now_s):
             link.avoidance_end_s = min(link.avoidance_end_s, now_s)  # The link itself has not lagged.
+        if heartbeat.is_slow or not heartbeat.is_sparse:
+            node.checks.request_check(now_s)
         link.is_probed, link.is_source_slow = False, heartbeat.is_slow
         link.extra_silence_s = KEEPALIVE_INTERVAL_S if heartbeat.is_sparse else 0.0
         link.lag.record_heartbeat(heartbeat, link.received_size, now_s <= node.overload.stall_end_s, now_s)
@@ -262,7 +270,8 @@ class IncomingLinkManager:
 
     def handle_own_stall(self, stall_s: float) -> None:
         node, now_s = self._node, self._node.clock()
-        self._stall_s = max(self._stall_s, min(stall_s, MAX_SUSPICION_EXTENSION_S))
+        self._stall_s = max(self._compute_recent_stall_s(now_s), min(stall_s, MAX_SUSPICION_EXTENSION_S))
+        self._stall_time_s = now_s
         for link in node.incoming_links.values():
             if stale_frames.MIN_SILENCE_S < stall_s <= PARENT_TIMEOUT_S:
                 stale_frames.expect_stale_frames(node, link, now_s - link.receive_time_s)
@@ -274,24 +283,31 @@ class IncomingLinkManager:
                 self._disconnect_source(link)
                 self._connect_link(link)
 
-    def check_links(self, now_s: float) -> bool:
-        """Send pings and detect silence. Return whether any link requires another check."""
-        node = self._node
-        self._stall_s *= 0.25 ** (CHECK_INTERVAL_S / AVOIDANCE_DURATION_S)
-        suspicion_time_s = now_s - SUSPICION_TIMEOUT_S - self._stall_s
-        is_check_required = False
+    def check_links(self, now_s: float) -> float:
+        """Send pings and detect silence. Return the deadline of the next call."""
+        node, deadline_s = self._node, math.inf
+        timeout_s = SUSPICION_TIMEOUT_S + self._compute_recent_stall_s(now_s)
         for link in node.incoming_links.values():
-            expects_data = bool(link.upstreams) or link.is_silent or link.is_probed
-            if expects_data or link.is_avoided(now_s):  # The answer to a ping tells whether the source is still slow.
-                is_check_required = True
-                is_silent = expects_data and link.receive_time_s + link.extra_silence_s < suspicion_time_s
-                if is_silent or link.ping_time_s <= now_s:
-                    self._check_link(link, now_s, is_silent)
-                if link.delay.update_excess(link.row.fixed_delay_ms, link.min_round_trip_ms):
-                    node.report_callback()
-                    for upstream in link.upstreams.values():
-                        node.mark_changed(upstream.channel)
-        return is_check_required
+            expects_data = link.upstreams or link.is_silent or link.is_probed
+            # The answer to a ping tells whether an avoided source is still slow.
+            if not expects_data and now_s >= link.avoidance_end_s:
+                continue
+            suspicion_time_s = link.receive_time_s + link.extra_silence_s + timeout_s if expects_data else math.inf
+            is_settled = link.extra_silence_s and suspicion_time_s >= now_s and not link.is_source_slow
+            if is_settled and link.ping_time_s <= now_s + _PING_ADVANCE_S:
+                link.ping_time_s = now_s
+            if suspicion_time_s < now_s or link.ping_time_s <= now_s:
+                self._check_link(link, now_s, is_silent=suspicion_time_s < now_s)
+            link_deadline_s = min(suspicion_time_s + CHECK_INTERVAL_S / 2, link.ping_time_s) if is_settled else now_s
+            deadline_s = min(deadline_s, link_deadline_s)
+            if link.delay.update_excess(link.row.fixed_delay_ms, link.min_round_trip_ms):
+                node.report_callback()
+                for upstream in link.upstreams.values():
+                    node.mark_changed(upstream.channel)
+        return deadline_s
+
+    def _compute_recent_stall_s(self, now_s: float) -> float:
+        return self._stall_s and self._stall_s * math.pow(0.25, (now_s - self._stall_time_s) / AVOIDANCE_DURATION_S)
 
     def _check_link(self, link: IncomingLink, now_s: float, is_silent: bool) -> None:
         node = self._node

@@ -49,7 +49,6 @@ class LinkManager:
         self.incoming.handle_own_stall(stall_s)
         self.outgoing.handle_own_stall(stall_s)
 
-    def check_links(self, now_s: float) -> bool:
-        """Return whether any link requires another check."""
-        is_check_required = self.incoming.check_links(now_s)
-        return self.outgoing.check_links(now_s) or is_check_required
+    def check_links(self, now_s: float) -> float:
+        """Return the deadline of the next call."""
+        return min(self.incoming.check_links(now_s), self.outgoing.check_links(now_s))

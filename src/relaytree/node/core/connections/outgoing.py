@@ -15,7 +15,7 @@ from relaytree.node.core.wire import (
     decode_child_message,
 )
 from relaytree.node.interface import Buffer
-from relaytree.node.timing import CHILD_TIMEOUT_S, SUSPICION_TIMEOUT_S, UNPLANNED_CHILD_TIMEOUT_S
+from relaytree.node.timing import CHECK_INTERVAL_S, CHILD_TIMEOUT_S, SUSPICION_TIMEOUT_S, UNPLANNED_CHILD_TIMEOUT_S
 
 # Less than a suspicion, a verdict and a release take together.
 _MAX_READ_AGE_S = 2 * SUSPICION_TIMEOUT_S
@@ -25,6 +25,7 @@ class OutgoingLinkManager:
     def __init__(self, node: NodeState, downstreams: DownstreamManager) -> None:
         self._node, self._downstreams = node, downstreams
         self.token_wait_end_s = 0.0  # Until this time, a frame probably waits for the tokens of a link.
+        self.busy_links: dict[OutgoingLink, None] = {}  # Those that the latest check has not found settled.
         self._epoch: int | None = None  # Until `handle_epoch` returns, the previous one.
         # The bucket of a deleted link is kept, so that deleting and adding a link gives no second burst.
         self._shapers: dict[int, Shaper] = {}
@@ -44,7 +45,7 @@ class OutgoingLinkManager:
     def can_accept_target(self, target: int, epoch: int) -> bool:
         """Return whether the node may send to `target`, whose handshake names `epoch`."""
         link = self._node.outgoing_links.get(target)
-        return link is not None and (self._node.plan.epoch or 0) >= epoch and link.row.limit_kbps > 0
+        return not self._node.await_epoch(epoch) and link is not None and link.row.limit_kbps > 0
 
     def reserve_handshake_bytes(self, target: int, epoch: int, size: int) -> bool:
         """Charge `size` bytes to the link, and return True, if `can_accept_target` holds and it has the tokens."""
@@ -88,14 +89,18 @@ class OutgoingLinkManager:
     def receive_from_target(self, link: OutgoingLink, data: Buffer, offset: int, end: int, now_s: float) -> None:
         """Handle the bytes `data[offset:end]`, which must never change. Raises `LinkProtocolError`."""
         link.receive_time_s = now_s
-        self._node.active_outgoing_links[link] = None
+        if link not in self._node.active_outgoing_links:
+            self._node.active_outgoing_links[link] = None
+            self._node.checks.request_check(now_s)
         while offset < end:
             if not link.parser.missing_size and data[offset] != MessageKind.CONTROL:
                 raise LinkProtocolError(f"a child sent a message of kind {data[offset]}; expected a control message")
             encoded_message, offset = link.parser.read_message(data, offset, end)
             if encoded_message is not None:
                 message = decode_child_message(encoded_message)
-                if isinstance(message, Ping) and link.shaper.connection is not None:
+                if not isinstance(message, Ping):
+                    self._node.checks.request_check(now_s)
+                elif link.shaper.connection is not None:
                     link.shaper.connection.confirm_consumption(message.received_size)
                 self._downstreams.handle_message(link, message)
 
@@ -148,28 +153,33 @@ class OutgoingLinkManager:
         for link in self._node.active_outgoing_links:
             link.receive_time_s = min(now_s, link.receive_time_s + stall_s)
 
-    def check_links(self, now_s: float) -> bool:
-        """Send heartbeats and detect silence. Return whether any link requires another check."""
-        for link in list(self._node.active_outgoing_links):
-            self._check_link(link, now_s)
-        return bool(self._node.active_outgoing_links)
-
-    def _check_link(self, link: OutgoingLink, now_s: float) -> None:
-        shaper = link.shaper
-        is_drained = not (shaper.queue or shaper.backlog_bytes)
-        timeout_s = CHILD_TIMEOUT_S if link.row.limit_kbps else UNPLANNED_CHILD_TIMEOUT_S
-        if is_drained and not link.downstreams and not link.deferred_prepares:
-            del self._node.active_outgoing_links[link]
-            link.withdraw_rate_request()
-        elif link.receive_time_s < now_s - timeout_s or (
-            shaper.backlog_bytes > shaper.bucket.rate * CHILD_TIMEOUT_S + MAX_FRAME_MESSAGE_SIZE
-        ):
-            self._node.counters.link_failure_count += 1
-            self.close_link(link)
-        else:
-            if link.paced_queues:
-                paced_subscriptions.check_queues(self._node, link, now_s)
-            rate_requests.check_backlog(self._node, link, now_s)
-            if link.heartbeats.is_heartbeat_due(now_s, shaper.sent_bytes) and shaper.connection is not None:
-                shaper.queue.append(self._node.create_heartbeat(link))
-                link.heartbeats.ignore_bytes(shaper.connection.compute_wire_size(len(shaper.queue[-1])))
+    def check_links(self, now_s: float) -> float:
+        """Send heartbeats, detect silence and request rate for backlogs. Return the deadline of the next call."""
+        node, deadline_s = self._node, math.inf
+        previous_links, self.busy_links = self.busy_links, {}
+        for link in list(node.active_outgoing_links):
+            shaper = link.shaper
+            timeout_s = CHILD_TIMEOUT_S if link.row.limit_kbps else UNPLANNED_CHILD_TIMEOUT_S
+            if not (link.downstreams or shaper.queue or shaper.backlog_bytes or link.deferred_prepares):
+                del node.active_outgoing_links[link]
+                link.withdraw_rate_request()
+                continue
+            max_backlog_bytes = shaper.bucket.rate * CHILD_TIMEOUT_S + MAX_FRAME_MESSAGE_SIZE
+            if link.receive_time_s + timeout_s < now_s or shaper.backlog_bytes > max_backlog_bytes:
+                node.counters.link_failure_count += 1
+                self.close_link(link)
+                continue
+            if link.paced_queues or not rate_requests.is_link_settled(link, now_s):
+                if link not in previous_links:
+                    shaper.empty_time_s, shaper.replay_start = now_s - CHECK_INTERVAL_S, None
+                self.busy_links[link] = None
+                if link.paced_queues:
+                    paced_subscriptions.check_queues(node, link, now_s)
+                rate_requests.check_backlog(node, link, now_s)
+            if now_s >= link.heartbeats.window_end_s:
+                channels = node.plan.directory.channels
+                link.heartbeats.start_window(shaper, (channels[index].fps for index in link.downstreams), now_s)
+            if link.heartbeats.is_heartbeat_due(shaper, now_s) and shaper.connection is not None:
+                shaper.queue.append(node.create_heartbeat(link))
+            deadline_s = min(deadline_s, link.receive_time_s + timeout_s, link.heartbeats.deadline_s)
+        return now_s if self.busy_links else deadline_s

@@ -25,7 +25,24 @@ from relaytree.node.timing import (
 REQUEST_MARGIN = 1.25
 # Frames that a fault has delayed exceed their channels' mean rates and planned burst by less than this share.
 _MAX_DELAYED_SURPLUS_SHARE = 0.1
+_MIN_SETTLED_TOKEN_SHARE = 0.5  # A larger deficit can start a request, or the measurement of a floor.
 _MAX_OLD_SURPLUS_SHARE = 0.5  # If their age shows that delay. It covers a publisher that sends batches.
+
+
+def is_link_settled(link: OutgoingLink, now_s: float) -> bool:
+    """Return whether nothing waits, nothing is requested, and the bucket shows no burst."""
+    shaper = link.shaper
+    return not (
+        shaper.has_backlog
+        or link.rate_request != NO_RATE_REQUEST
+        or link.catch_up_rates_kbps
+        or link.peak_catch_up_kbps
+        or link.speculative_limit_kbps
+        or link.replaying_downstreams
+        or link.late_check_count
+        or any(link.backlog_state)
+        or shaper.bucket.refill_tokens(now_s) < _MIN_SETTLED_TOKEN_SHARE * shaper.bucket.capacity
+    )
 
 
 def check_backlog(node: NodeState, link: OutgoingLink, now_s: float) -> None:

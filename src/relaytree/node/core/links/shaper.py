@@ -81,7 +81,8 @@ class Shaper:
         self.bucket = TokenBucket(clock())
         self._max_capacity = 0.0 if is_new_link else math.inf
         self.rate_kbps = 0
-        self.sent_bytes = 0
+        self.sent_bytes = self.write_count = 0
+        self.write_time_s = -math.inf
         self.live_bytes = 0  # Counts what `queue` has received, but only while `has_backlog` holds.
         self.replay_start: tuple[float, int] | None = None  # While requested frames wait: the time and `live_bytes`.
         self.empty_time_s = -math.inf  # Of the latest check that found no backlog waiting for tokens.
@@ -133,8 +134,11 @@ class Shaper:
 
     def charge_bytes(self, size: int) -> None:
         # The time is read after the write. A process that was descheduled before it earns no tokens for that time.
-        self.bucket.consume_tokens(self._clock(), size)
+        now_s = self._clock()
+        self.bucket.consume_tokens(now_s, size)
         self.sent_bytes += size
+        self.write_count += 1
+        self.write_time_s = now_s
 
     def is_socket_limited(self, now_s: float) -> bool:
         """Return whether the backlog waits for the socket, which means for the network or the receiver."""

@@ -5,7 +5,7 @@ burst, and a stall of a relay does not create one.
 """
 
 import math
-from collections.abc import Iterator
+from collections.abc import Iterable, Iterator
 from functools import cache
 from itertools import islice
 from weakref import WeakKeyDictionary
@@ -40,15 +40,19 @@ class FloorMonitor:
     def get_floors_kbps(self) -> dict[int, int]:
         return {link.target: rate_kbps for link, rate_kbps in self._floors_kbps.items() if link.downstreams}
 
-    def check_links(self, now_s: float) -> None:
-        """A burst on one link has all links measured, because the others may carry the same channels."""
+    def check_links(self, busy_links: Iterable[OutgoingLink], now_s: float) -> float:
+        """Return the deadline of the next call.
+
+        A burst on one of `busy_links` has all links measured, because the others may carry the same channels.
+        """
         due_time_s = max(now_s + MEASUREMENT_DELAY_S, self._min_measurement_time_s)
-        if due_time_s < self._measurement_time_s and any(map(_has_burst, self._node.active_outgoing_links)):
+        if due_time_s < self._measurement_time_s and any(map(_has_burst, busy_links)):
             self._measurement_time_s = due_time_s
         if self._measurement is None and now_s >= self._measurement_time_s:
             self._measurement, self._measurement_time_s = self._measure_links(now_s), math.inf
         if self._measurement and len(list(islice(self._measurement, _CHANNELS_PER_CHECK))) < _CHANNELS_PER_CHECK:
             self._measurement = None
+        return now_s if self._measurement else self._measurement_time_s
 
     def _measure_links(self, now_s: float) -> Iterator[Channel]:
         """Update the floors. Yields each channel after reading its buffer."""

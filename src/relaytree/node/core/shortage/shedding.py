@@ -52,6 +52,22 @@ class LoadShedder:
     def list_shed_sources(self, now_s: float) -> tuple[int, ...]:
         return tuple(source for source, time_s in self._shed_times_s.items() if now_s < time_s + RECOVERY_BOUND_S)
 
+    def is_check_required(self, now_s: float) -> bool:
+        """Sparse links that deliver whole frames have no queue to measure, and need no `check_load`."""
+        node, overload = self._node, self._node.overload
+        for link in node.incoming_links.values():
+            if (link.upstreams and not link.extra_silence_s) or link.capacity.lag_s or link.parser.missing_size:
+                return True
+            if link.is_source_slow or (link.capacity.load_kbps and not link.upstreams):
+                return True
+        return bool(
+            node.probing_channels
+            or overload.ingress.lag_s
+            or overload.egress.lag_s
+            or overload.is_stalling(now_s)
+            or any(now_s < link.lag_report_time_s + RECOVERY_BOUND_S for link in node.active_outgoing_links)
+        )
+
     def check_load(self, poll_lag_s: float, now_s: float) -> None:
         """`poll_lag_s` is the delay that the process itself has added to every frame since the previous call."""
         node, overload = self._node, self._node.overload

@@ -193,7 +193,7 @@ class DownstreamManager:
         if not link.downstreams:
             link.heartbeats.reset_traffic_history()
         if downstream is None:
-            if isinstance(request, Prepare) and request.epoch > (self._node.plan.epoch or 0):
+            if isinstance(request, Prepare) and self._node.await_epoch(request.epoch):
                 link.deferred_prepares[request.channel] = request
                 return
             if isinstance(request, Subscribe) and request.kind is RequestKind.MOVE:

@@ -1,0 +1,34 @@
+"""When the core runs its next check. See journal/idle-nodes.md.
+
+Each part of a check returns the time by which it requires the next one. A settled, sparse link requires it only at its
+next timeout, which every frame postpones. So a lightly loaded node runs its checks when a frame has woken it anyway.
+"""
+
+import math
+
+from relaytree.node.timing import CHECK_INTERVAL_S, KEEPALIVE_INTERVAL_S, SUSPICION_TIMEOUT_S
+
+# While a node has channels, it expires their frames and notices its own pauses at least at this interval.
+MAX_CHECK_INTERVAL_S = KEEPALIVE_INTERVAL_S + SUSPICION_TIMEOUT_S
+# A node that is awake runs a check once this share of the time until its deadline has passed.
+_EARLIEST_SHARE = 0.7
+
+
+class CheckSchedule:
+    __slots__ = ("deadline_s", "earliest_time_s")
+
+    def __init__(self) -> None:
+        self.earliest_time_s = self.deadline_s = math.inf
+
+    def request_check(self, now_s: float) -> None:
+        """Call this after an event that can give a part of the check an earlier deadline than it has returned."""
+        if self.deadline_s > now_s + CHECK_INTERVAL_S:
+            earliest_time_s = self.earliest_time_s
+            self.set_deadline(now_s + CHECK_INTERVAL_S, now_s)
+            self.earliest_time_s = min(self.earliest_time_s, earliest_time_s)
+
+    def set_deadline(self, deadline_s: float, now_s: float) -> None:
+        """Call this after a check. A deadline of `now_s` asks for the next one after `CHECK_INTERVAL_S`."""
+        interval_s = max(deadline_s - now_s, CHECK_INTERVAL_S)
+        self.earliest_time_s = now_s + _EARLIEST_SHARE * interval_s
+        self.deadline_s = now_s + interval_s
