@@ -14,6 +14,7 @@ from relaytree.model.records import KEYFRAME_FLAG
 from relaytree.model.refusal import Refusal
 from relaytree.model.sizing import Descriptor
 from relaytree.model.topology import Channel, Node
+from relaytree.node.control.peers import PeerService
 from relaytree.node.core.wire import encode_frame
 from relaytree.node.interface import RECORD_OFFSET, ChannelListener, NodeCounters, NodeStatus
 from relaytree.node.origin_clocks import OriginClocks
@@ -221,7 +222,7 @@ async def serve_fake_node(
 
     server = HttpServer(Authorizer(TOKEN_ROLES), lambda: get_unready_reason(data_plane))
     pool = WorkerPool(max_worker_count)
-    api = NodeApi(data_plane, server, pool)
+    api = NodeApi(data_plane, server, pool, PeerService(b"link secret", None))
     api.confirmations.send_request = lambda request: api.confirmations.handle_confirmation(
         Confirmation(request.request_id, data_plane.plan.epoch)
     )

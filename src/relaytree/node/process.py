@@ -54,7 +54,7 @@ async def serve_node(options: ProcessOptions, event_log: EventLog) -> None:
     node.schedule_processing()
     peers = PeerService(process_config.link_secret, options.source_host)
     node.serve_management_connection = peers.serve_connection
-    async with node.serve_links(), serve_api(node, config, options) as api, asyncio.TaskGroup() as tasks:
+    async with node.serve_links(), serve_api(node, config, options, peers) as api, asyncio.TaskGroup() as tasks:
         control = run_control_connection(
             node,
             config,

@@ -14,13 +14,15 @@ from relaytree import __version__
 from relaytree.model.delay_histogram import DELAY_BUCKET_BOUNDS_MS, DELAY_BUCKET_COUNT
 from relaytree.model.refusal import Refusal
 from relaytree.model.reports import NodeReport
+from relaytree.node.control.peers import PeerService
 from relaytree.node.final_answers import check_missed_revocation, confirm_error
 from relaytree.node.ingest.publishing import PublishingService
 from relaytree.node.interface import DataPlane
-from relaytree.node.output.stream_protocol import STREAM_ROUTE, StreamProtocol, StreamRequest
+from relaytree.node.output.hls.service import HlsService
+from relaytree.node.output.stream_protocol import SESSION_RESOURCE, STREAM_ROUTE, StreamProtocol, StreamRequest
 from relaytree.node.output.subscriptions import SubscriptionService
 from relaytree.node.recent_failures import RecentFailures
-from relaytree.node.requests import get_drain_reason, get_unready_reason, resolve_channel
+from relaytree.node.requests import get_drain_reason, get_unready_reason
 from relaytree.node.workers.pool import WorkerPool
 from relaytree.runtime.authorization import Authorizer, Permission
 from relaytree.runtime.config import ClusterConfig, ProcessOptions, load_process_config
@@ -33,9 +35,11 @@ from relaytree.runtime.metrics import METRIC_PREFIX
 class NodeApi:
     """Adds a node's routes and metrics to `server`."""
 
-    def __init__(self, data_plane: DataPlane, server: HttpServer, pool: WorkerPool) -> None:
+    def __init__(self, data_plane: DataPlane, server: HttpServer, pool: WorkerPool, peers: PeerService) -> None:
         self._data_plane, self._server, self._pool = data_plane, server, pool
         self._subscriptions = subscriptions = SubscriptionService(data_plane, pool)
+        self._hls = hls = HlsService(data_plane, subscriptions, server, peers)
+        pool.handle_hls_event = hls.handle_event
         self.redirect_notices = subscriptions.redirect_notices
         self.confirmations = EpochConfirmations(lambda: data_plane.plan.epoch)
         server.confirm_error = partial(confirm_error, data_plane.plan, self.confirmations)
@@ -51,6 +55,8 @@ class NodeApi:
         for method in ("PUT", "POST"):  # The latter is the default of ffmpeg.
             server.add_route(method, stream_path, "publish", publishing.put_transport_stream)
         server.add_route("GET", STREAM_ROUTE, "view", self._get_stream)
+        server.add_route("GET", "/v1/channels.m3u", "view", hls.get_channel_list)
+        server.add_preflight_route("/v1/hls/{session}/{channel:[^/]+}/{resource}")
         server.add_route("PATCH", "/v1/subscriptions/{id}", "view", subscriptions.patch_subscription)
         server.add_status_route(self._get_status, {"epoch": None, "channels": {}, "links": []})
         server.add_readiness_check(pool.get_certificate_refusal)
@@ -83,6 +89,7 @@ class NodeApi:
         refusal = Refusal("shutdown", f"{self._data_plane.plan.name} is stopping")
         self._subscriptions.close_all(refusal)
         self._publishing.close_all(refusal)
+        self._hls.close()
 
     def _is_edge(self) -> bool:
         plan = self._data_plane.plan
@@ -95,6 +102,8 @@ class NodeApi:
         self, request: StreamRequest, permission: Permission, protocol: StreamProtocol
     ) -> str | None:
         try:
+            if request.resource == SESSION_RESOURCE:
+                return await self._hls.open_session(request, permission, protocol)
             return await self._subscriptions.open_stream(request, permission, protocol)
         except HttpError as error:
             channel = self._data_plane.plan.channel_indexes.get(request.channel_name)
@@ -103,7 +112,7 @@ class NodeApi:
             raise
 
     async def _get_stream(self, request: web.Request) -> web.StreamResponse:
-        resolve_channel(self._data_plane, request.match_info["channel"])
+        self._hls.resolve_renditions(request.match_info["channel"])
         if not self._is_edge():
             message = f"{self._data_plane.plan.name} is an origin; expected a request to an edge"
             raise HttpError(409, "wrong_node", message)
@@ -141,6 +150,7 @@ class NodeApi:
             ("child_subscriptions", "Subscriptions of overlay children.", sum(len(c.children) for c in channels)),
             ("viewers", "Viewers that open subscriptions stand for.", sum(c.viewer_count for c in channels)),
             ("subscriptions", "Open viewer requests.", len(subscriptions.subscriptions)),
+            ("hls_sessions", "Open HLS sessions.", len(self._hls.sessions)),
             ("late_channels", "Watched channels whose frames exceed their delay bound.", late_channel_count),
             ("viewer_workers", "Worker processes.", len(pool.processes)),
             ("viewer_free_ratio", "The share of the viewer capacity that is free.", subscriptions.get_free_share()),
@@ -172,7 +182,9 @@ class NodeApi:
 
 
 @asynccontextmanager
-async def serve_api(data_plane: DataPlane, config: ClusterConfig, options: ProcessOptions) -> AsyncIterator[NodeApi]:
+async def serve_api(
+    data_plane: DataPlane, config: ClusterConfig, options: ProcessOptions, peers: PeerService
+) -> AsyncIterator[NodeApi]:
     """Serve the node's HTTP API. On exit, viewers get an end record and publishers an error."""
     authorizer = Authorizer(
         config.token_roles, lambda: None if data_plane.plan.epoch is None else data_plane.plan.credentials
@@ -181,7 +193,7 @@ async def serve_api(data_plane: DataPlane, config: ClusterConfig, options: Proce
     is_edge = load_process_config(options.config_directory, options.name).role == "edge"
     worker_count = options.max_viewer_worker_count
     pool = WorkerPool(count_available_cpus() - 1 if worker_count is None else worker_count)
-    api = NodeApi(data_plane, server, pool)
+    api = NodeApi(data_plane, server, pool, peers)
     try:
         await server.start_for_process(config, options, pool.start_listening if is_edge else None)
         yield api

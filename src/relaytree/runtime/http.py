@@ -206,10 +206,14 @@ class HttpServer:
         if role == "publish":
             self._publisher_routes.update(routes)
         if role == "view":
-            if path not in self._preflight_paths:
-                self._preflight_paths.add(path)
-                routes.append(router.add_route(hdrs.METH_OPTIONS, path, _answer_preflight))
+            self.add_preflight_route(path)
             self._cors_resources.update(route.resource for route in routes)
+
+    def add_preflight_route(self, path: str) -> None:
+        if path not in self._preflight_paths:
+            self._preflight_paths.add(path)
+            route = self._application.router.add_route(hdrs.METH_OPTIONS, path, _answer_preflight)
+            self._cors_resources.add(route.resource)
 
     async def run_until_final(self, handle_request: Callable[[], Awaitable[_Result]]) -> _Result:
         """Return the result of `handle_request`, which is repeated once if `confirm_error` rejects its error."""

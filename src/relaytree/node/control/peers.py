@@ -47,7 +47,14 @@ class RedirectNotice(msgspec.Struct, tag=True):
     redirect_count: int  # The viewers that the sender has redirected to the receiver since its previous notice.
 
 
-Request = RedirectNotice | TunnelRequest | PingRequest | StandbyRequest | SwitchoverRequest
+class SessionQuery(msgspec.Struct, tag=True):
+    """Answered with whether the HLS session is open. An edge that has just restarted gives no answer."""
+
+    session_id: bytes
+    start_time_s: int
+
+
+Request = SessionQuery | RedirectNotice | TunnelRequest | PingRequest | StandbyRequest | SwitchoverRequest
 
 
 class PeerConnection:
@@ -82,10 +89,10 @@ class PeerService:
 
     def __init__(self, link_secret: bytes, source_host: str | None) -> None:
         self.handlers: dict[type, Callable[[PeerConnection, Any], Awaitable[None]]] = {}  # By the request's type.
-        self._link_secret, self.source_host = link_secret, source_host
+        self.link_secret, self.source_host = link_secret, source_host
 
     async def send_request(self, name: str, address: str, request: Request) -> PeerConnection:
-        streams, exchange = await open_streams(address, self.source_host), Handshake(self._link_secret, name)
+        streams, exchange = await open_streams(address, self.source_host), Handshake(self.link_secret, name)
         if not streams.writer.is_closing():
             streams.writer.write(exchange.create_hello(Hello(False, 0, 0, is_management=True)))
         connection = PeerConnection(streams, exchange)

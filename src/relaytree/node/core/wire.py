@@ -13,7 +13,7 @@ from typing import Annotated, TypeAlias
 import msgspec
 
 from relaytree.model.rate_requests import Purpose
-from relaytree.model.records import MAX_FRAME_SIZE_BYTES, RecordKind
+from relaytree.model.records import MAX_FRAME_SIZE_BYTES
 from relaytree.model.refusal import Refusal
 
 # kind, channel, watermark, ingest_time_us, record kind, flags, length, sequence, origin_time_us
@@ -307,7 +307,8 @@ def encode_frame(
     payload: bytes | memoryview,
     ingest_time_us: int = 0,
 ) -> bytes:
-    fields = (channel, watermark, ingest_time_us, RecordKind.FRAME, flags, len(payload), sequence, origin_time_us)
+    """The bits of `flags` above its first byte are the record kind; see `stamps.STAMPED_FLAG`."""
+    fields = (channel, watermark, ingest_time_us, flags >> 8, flags & 0xFF, len(payload), sequence, origin_time_us)
     return FRAME_HEADER.pack(MessageKind.FRAME, *fields) + payload
 
 

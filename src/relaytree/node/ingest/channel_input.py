@@ -11,13 +11,16 @@ from typing import Literal
 from relaytree.model.records import KEYFRAME_FLAG, MAX_FRAME_SIZE_BYTES
 from relaytree.model.refusal import Refusal
 from relaytree.model.sizing import REPLAY_DURATION_S, compute_declared_descriptor
+from relaytree.node.ingest.hls_numbering import Program, SegmentNumbering
 from relaytree.node.ingest.stream_meter import StreamMeter
 from relaytree.node.ingest.switchover_timing import SwitchoverTiming
 from relaytree.node.interface import DataPlane, FrameSource
+from relaytree.node.stamps import STAMPED_FLAG
 from relaytree.node.timing import MAX_KEYFRAME_WAIT_S, RECOVERY_BOUND_S
 
 Role = Literal["main", "backup"]
-Frame = tuple[bytes, int, float, int]  # Payload, flags, and its arrival on the monotonic and on the wall clock.
+# Payload, flags, its arrival on the monotonic and on the wall clock, and the decoding time of an MPEG-TS picture.
+Frame = tuple[bytes, int, float, int, float | None]
 
 # A publisher whose next frame is this late yields to one that stands by. Encoders stall for up to 0.5 s.
 TAKEOVER_TIMEOUT_S = 0.3 * RECOVERY_BOUND_S
@@ -92,10 +95,12 @@ class Publisher:
 class ChannelInput:
     """After a change of `publishers`, and at `deadline_s`, call `update_state`."""
 
-    def __init__(self, data_plane: DataPlane, channel: int) -> None:
+    def __init__(self, data_plane: DataPlane, channel: int, programs: dict[str, Program] | None = None) -> None:
         self.publishers: dict[Role, Publisher] = {}
         self.deadline_s = math.inf
         self._data_plane, self._channel = data_plane, channel
+        self._numbering = SegmentNumbering(data_plane.plan, channel, {} if programs is None else programs)
+        self._unmetered_bytes = 0  # Of the latest stamps.
         self._selected: Publisher | None = None
         self._descriptor = data_plane.plan.get_descriptor(channel)
         self._declared_interval_s = 1 / data_plane.plan.directory.channels[channel].fps
@@ -121,6 +126,7 @@ class ChannelInput:
         now_s: float,
         time_us: int,
         has_media: bool = True,
+        decoding_time_s: float | None = None,
     ) -> Refusal | None:
         """Publish or retain a frame that arrived at the wall-clock time `time_us`. A refusal ends the publisher."""
         if not has_media:
@@ -138,7 +144,8 @@ class ChannelInput:
         publisher.frame_count += 1
         publisher.size_bytes += len(payload)
         is_keyframe = flags & KEYFRAME_FLAG != 0
-        publisher.meter.record_frame(len(payload), is_keyframe, is_picture_start, now_s)
+        publisher.meter.record_frame(len(payload) + self._unmetered_bytes, is_keyframe, is_picture_start, now_s)
+        self._unmetered_bytes = 0
         is_published = self.is_published(publisher)
         if publisher is self._selected and publisher.meter.descriptor is not self._descriptor:
             self._descriptor = publisher.meter.descriptor
@@ -149,12 +156,13 @@ class ChannelInput:
             if publisher.keyframe_time_s > -math.inf:
                 publisher.keyframe_intervals_s.append(now_s - publisher.keyframe_time_s)
             publisher.keyframe_time_s = now_s
-        frames = [(payload, flags, now_s, time_us)]
+        frames = [(payload, flags, now_s, time_us, decoding_time_s)]
         if not is_published:
             publisher.is_standing_by = True
             publisher.retain_frame(frames[0], now_s)
             if publisher is self._selected:
                 self._was_origin_inactive = True
+                self._numbering.interrupt()
             return None
         if publisher.is_standing_by:
             publisher.retain_frame(frames[0], now_s)
@@ -162,7 +170,19 @@ class ChannelInput:
             publisher.is_standing_by, publisher.retained_frames = not frames, []
             if len(frames) > 1:
                 publisher.source.takeover_time_s = now_s
-        for frame_payload, frame_flags, arrival_time_s, origin_time_us in frames:
+        for frame_payload, frame_flags, arrival_time_s, origin_time_us, timestamp_s in frames:
+            if timestamp_s is not None and (
+                stamp := self._numbering.stamp_picture(
+                    publisher,
+                    frame_payload,
+                    frame_flags != 0,
+                    timestamp_s,
+                    origin_time_us,
+                    publisher.size_bytes - len(payload),
+                )
+            ):
+                frame_payload, frame_flags = frame_payload + stamp, frame_flags | STAMPED_FLAG
+                self._unmetered_bytes += len(stamp)
             source = publisher.source
             source.arrival_time_s = arrival_time_s
             result = self._data_plane.publish_frame(self._channel, frame_payload, frame_flags, origin_time_us, source)
@@ -228,7 +248,7 @@ class ChannelInput:
         publisher.size_bytes += len(payload)
         publisher.meter.record_frame(len(payload), False, False, now_s)
         if publisher.is_standing_by or not self.is_published(publisher):
-            publisher.retain_frame((payload, 0, now_s, time_us), now_s)
+            publisher.retain_frame((payload, 0, now_s, time_us, None), now_s)
             return None
         publisher.source.arrival_time_s = now_s
         result = self._data_plane.publish_frame(self._channel, payload, 0, time_us, publisher.source)

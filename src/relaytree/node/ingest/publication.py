@@ -58,13 +58,22 @@ class Publication(Publisher):
             limit = f"{MAX_RECORDS_PER_S} frames per second after a burst of {MAX_RECORD_BURST_COUNT}"
             raise HttpError(503, "capacity", f"the stream exceeds {limit}")
 
-    def publish_frame(self, payload: bytes, flags: int, is_picture_start: bool = True, has_media: bool = True) -> None:
+    def publish_frame(
+        self,
+        payload: bytes,
+        flags: int,
+        is_picture_start: bool = True,
+        has_media: bool = True,
+        decoding_time_s: float | None = None,
+    ) -> None:
         if self.error is not None:
             raise self.error
         if self.first_frame_callback is not None:
             self.first_frame_callback()
         now_s, time_us = time.monotonic(), time.time_ns() // 1000
-        if refusal := self._input.receive_frame(self, payload, flags, is_picture_start, now_s, time_us, has_media):
+        if refusal := self._input.receive_frame(
+            self, payload, flags, is_picture_start, now_s, time_us, has_media, decoding_time_s
+        ):
             self._input.discard_waiting_frames(self)
             raise HttpError(503, refusal.reason, refusal.message)
 
@@ -170,7 +179,7 @@ class TransportStreamBodyParser(BodyParser[Segment]):
                 publication.publish_frame(self._leading_payloads.popleft(), 0, is_picture_start=False)
         publication.meter.announce_segment(frame, time.monotonic())
         flags = KEYFRAME_FLAG if frame.is_keyframe else 0
-        publication.publish_frame(frame.payload, flags, frame.is_picture_start, frame.has_media)
+        publication.publish_frame(frame.payload, flags, frame.is_picture_start, frame.has_media, frame.decoding_time_s)
 
 
 class SegmentTimer:

@@ -17,6 +17,7 @@ from relaytree.model.node_plan import StaleIndexes
 from relaytree.model.refusal import Refusal
 from relaytree.model.sizing import compute_envelope
 from relaytree.node.ingest.channel_input import ChannelInput, Role
+from relaytree.node.ingest.hls_numbering import Program
 from relaytree.node.ingest.mpegts import TransportStreamSegmenter
 from relaytree.node.ingest.mpegts_tables import VERSION_COUNT, TableVersions
 from relaytree.node.ingest.partial_uploads import FeedBody, PartialUploads, parse_range_start
@@ -48,6 +49,7 @@ class PublishingService:
         self._replacements: dict[tuple[int, Role], Publication] = {}
         self._data_plane, self._check_token = data_plane, check_token
         self._inputs: dict[int, ChannelInput] = {}
+        self._programs: dict[str, Program] = {}
         self._initial_descriptors = InitialDescriptors()
         self._table_versions: dict[int, TableVersions] = {}
         self._first_parts: dict[tuple[int, Role], tuple[int, TransportStreamSegmenter]] = {}  # With the body's size.
@@ -107,7 +109,7 @@ class PublishingService:
     ) -> web.Response:
         plan = self._data_plane.plan
         if channel not in self._inputs:
-            self._inputs[channel] = ChannelInput(self._data_plane, channel)
+            self._inputs[channel] = ChannelInput(self._data_plane, channel, self._programs)
         channel_input, definition = self._inputs[channel], plan.directory.channels[channel]
         descriptor = self._initial_descriptors.select_descriptor(channel, definition, plan.get_descriptor(channel))
         meter = StreamMeter(definition, descriptor)

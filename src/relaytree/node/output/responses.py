@@ -14,6 +14,7 @@ from relaytree.node.core.streams.viewer import Sink, SinkGroup
 from relaytree.node.ingest.mpegts import NULL_PACKET
 from relaytree.node.interface import RECORD_OFFSET, Buffer
 from relaytree.node.io.frame_store import FrameHistory
+from relaytree.node.stamps import remove_stamp
 from relaytree.node.workers import messages
 from relaytree.node.workers.handle import CommandQueue, WorkerTransport
 
@@ -58,6 +59,8 @@ class RecordResponse:
         self._transport.handle_stream_failure = self.close
 
     def write_frame(self, frame: Buffer) -> None:
+        if frame[RECORD_OFFSET]:
+            frame = remove_stamp(frame)
         if self.destination is None:
             self._queue_output(frame)
         else:
@@ -141,8 +144,18 @@ class TransportStreamResponse(RecordResponse):
         return b""
 
 
+class AdmissionResponse(RecordResponse):
+    """The `Sink` of a request for an HLS session. It only takes the feed's decision."""
+
+    def write_frame(self, frame: Buffer) -> None:
+        self._record_decision()
+
+    def write_stored_frames(self, offsets: list[int]) -> None:
+        self._record_decision()
+
+
 class ResponseGroup(SinkGroup):
-    """Writes a frame to all `RecordResponse`s of one queue and format with one command."""
+    """Writes a frame to all `RecordResponse`s of one queue and format with one command. Other sinks get its stamp."""
 
     def __init__(self) -> None:
         super().__init__()
@@ -150,18 +163,24 @@ class ResponseGroup(SinkGroup):
         # Copies of those, made at the next frame after a change. Queued commands refer to the lists, so none changes.
         self._connection_id_lists: dict[_Destination, list[int]] = {}
         self._separate_responses: dict[RecordResponse, None] = {}  # They are new, or wait for a keyframe.
+        self._other_sinks: list[Sink] = []
         self._history: FrameHistory | None = None  # It ends with the group's latest frame.
         # Set while one command to the worker processes covers the group. A full edge has a cache miss for each object.
         self._only_command: tuple[CommandQueue, list[int], FrameHistory] | None = None
 
     def add_sink(self, sink: Sink) -> None:
-        assert isinstance(sink, RecordResponse)
-        self.sinks[sink] = self._separate_responses[sink] = self._only_command = None
+        if isinstance(sink, RecordResponse):
+            self._separate_responses[sink] = None
+        elif sink not in self.sinks:
+            self._other_sinks.append(sink)
+        self.sinks[sink] = self._only_command = None
 
     def remove_sink(self, sink: Sink) -> None:
-        assert isinstance(sink, RecordResponse)
         super().remove_sink(sink)
         self._only_command = None
+        if not isinstance(sink, RecordResponse):
+            self._other_sinks.remove(sink)
+            return
         if sink in self._separate_responses:
             del self._separate_responses[sink]
             return
@@ -172,6 +191,14 @@ class ResponseGroup(SinkGroup):
             del self._connection_ids[sink.destination]
 
     def write_frame(self, frame: Buffer) -> None:
+        if self._only_command is None:
+            for sink in self._other_sinks:
+                sink.write_frame(frame)
+            if len(self._other_sinks) == len(self.sinks):
+                self._history = None
+                return
+        if frame[RECORD_OFFSET]:
+            frame = remove_stamp(frame)
         if self._only_command is not None:
             queue, connection_ids, only_history = self._only_command
             queue.add_command(messages.WriteFrame(connection_ids, only_history.store_frame(frame)))
@@ -194,7 +221,9 @@ class ResponseGroup(SinkGroup):
                 self._only_command = queue, connection_ids, self._history
 
     def write_cached_frames(self, sink: Sink, frames: Mapping[int, Buffer], sequences: range) -> None:
-        assert isinstance(sink, RecordResponse)
+        if not isinstance(sink, RecordResponse):
+            super().write_cached_frames(sink, frames, sequences)
+            return
         offsets = []
         if self._history is not None and self._history.store is sink.queue.store and not sink.requires_keyframe:
             offsets = self._history.list_offsets(len(sequences))

@@ -35,9 +35,10 @@ from relaytree.runtime.http import (
 )
 from relaytree.runtime.input_limits import LIMITS_KEY
 
-STREAM_ROUTE = r"/v1/{collection:channels|watch}/{channel:[^/]+}/{resource:frames|stream\.ts}"
+STREAM_ROUTE = r"/v1/{collection:channels|watch}/{channel:[^/]+}/{resource:frames|stream\.ts|index\.m3u8}"
+SESSION_RESOURCE = "index.m3u8"
 _MAX_PLAIN_REQUEST_BYTES = 8000
-_PLAIN_PATH = re.compile(r"/v1/(channels|watch)/([\w.~%-]+)/(frames|stream\.ts)", re.ASCII)
+_PLAIN_PATH = re.compile(r"/v1/(channels|watch)/([\w.~%-]+)/(frames|stream\.ts|index\.m3u8)", re.ASCII)
 _REQUEST_PREFIXES = (b"GET /v1/channels/", b"GET /v1/watch/")
 _LAST_CHUNK = b"0\r\n\r\n"
 # The connection closes after these refusals, so that a client's pool does not take the retry to the same edge.
@@ -56,9 +57,10 @@ class StreamRequest:
     is_chunked: bool
     is_persistent: bool = False  # The connection stays open after a refusal or a redirect.
     is_head: bool = False
+    starts_at_keyframe: bool = False  # For an HLS session whose channel has no segments at this edge.
 
 
-# It calls `start_response` and returns None, returns the URL of a redirect, or raises one of `HANDLER_ERRORS`.
+# It writes the response and returns None, returns the URL of a redirect, or raises one of `HANDLER_ERRORS`.
 OpenStream = Callable[[StreamRequest, Permission, "StreamProtocol"], Awaitable[str | None]]
 
 
@@ -154,7 +156,7 @@ class StreamProtocol(asyncio.Protocol):
         error = HttpError(503, "capacity", f"CPU of the edge's relay process: the request has waited {values}")
         is_complete = data.find(b"\r\n\r\n") == len(data) - 4
         is_persistent = is_complete and b" HTTP/1.1\r\n" in data and b"close" not in data.lower()
-        self._answer_request(is_persistent, *self._server.encode_error(error))
+        self.answer_request(is_persistent, *self._server.encode_error(error))
 
     def _start_request(self, request: StreamRequest, permission: Permission | None) -> None:
         self._is_busy, self._task = True, asyncio.create_task(self._handle_request(request, permission))
@@ -162,7 +164,7 @@ class StreamProtocol(asyncio.Protocol):
     async def _handle_request(self, request: StreamRequest, permission: Permission | None) -> None:
         try:
             if (location := await self._authorize_and_open_stream(request, permission)) is not None:
-                self._answer_request(
+                self.answer_request(
                     request.is_persistent, 307, {"Location": location, "Cache-Control": "no-store"}, b""
                 )
             self._server.view_reserve.clear_refusal(request.channel_name)
@@ -171,7 +173,7 @@ class StreamProtocol(asyncio.Protocol):
             status, headers, body = self._server.encode_error(error)
             if status == 503:
                 self._server.view_reserve.record_refusal(request.channel_name, time.monotonic())
-            self._answer_request(request.is_persistent, status, headers, body, request.is_head)
+            self.answer_request(request.is_persistent, status, headers, body, request.is_head)
         except Exception:  # As in aiohttp, only this connection fails.
             _logger.exception("stream_request_failed")
             self.transport.close()
@@ -197,7 +199,7 @@ class StreamProtocol(asyncio.Protocol):
             request.is_persistent &= await self._server.pace_stream_error(duration_s)
             raise
 
-    def _answer_request(
+    def answer_request(
         self, is_persistent: bool, status: int, headers: dict[str, str], body: bytes, is_head: bool = False
     ) -> None:
         transport, headers["Content-Length"] = self.transport, str(len(body))
@@ -210,19 +212,18 @@ class StreamProtocol(asyncio.Protocol):
             transport.close()
 
     def _write_response(self, status: int, headers: Mapping[str, str], body: bytes, is_persistent: bool) -> None:
-        status_line, common_lines = (
-            f"HTTP/1.1 {status} {responses[status]}\r\n",
-            _format_common_headers(int(time.time())),
-        )
-        head = (
-            status_line + common_lines + _format_headers(headers) + ("" if is_persistent else "Connection: close\r\n")
-        )
-        self.transport.write(head.encode(errors="surrogateescape") + b"\r\n" + body)
+        self.transport.write(format_response_head(status, headers, is_persistent) + body)
 
     def _cancel_idle_timer(self) -> None:
         if self._idle_timer is not None:
             self._idle_timer.cancel()
             self._idle_timer = None
+
+
+def format_response_head(status: int, headers: Mapping[str, str], is_persistent: bool = True) -> bytes:
+    head = f"HTTP/1.1 {status} {responses[status]}\r\n{_format_common_headers(int(time.time()))}"
+    head += _format_headers(headers) + ("" if is_persistent else "Connection: close\r\n")
+    return head.encode(errors="surrogateescape") + b"\r\n"
 
 
 @functools.lru_cache(maxsize=1)

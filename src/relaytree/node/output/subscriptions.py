@@ -15,16 +15,23 @@ from relaytree.model.errors import InputError
 from relaytree.model.node_plan import BACKUP_TREE, PRIMARY_TREE, StaleIndexes
 from relaytree.model.refusal import Refusal
 from relaytree.node.core.streams.feed import ChannelFeed
-from relaytree.node.core.streams.viewer import Viewer
+from relaytree.node.core.streams.viewer import Sink, Viewer
 from relaytree.node.interface import DataPlane
 from relaytree.node.output.capacity import Allocation, ViewerCapacity
 from relaytree.node.output.invitations import Invitations
 from relaytree.node.output.reachability import ArrivalMonitor, RedirectNotices
-from relaytree.node.output.responses import RecordResponse, ResponseGroup, StreamCounters, TransportStreamResponse
+from relaytree.node.output.responses import (
+    AdmissionResponse,
+    RecordResponse,
+    ResponseGroup,
+    StreamCounters,
+    TransportStreamResponse,
+)
 from relaytree.node.output.steering import BLOCKED_TIMEOUT_S, Router, SteeredRequest
-from relaytree.node.output.stream_protocol import StreamProtocol, StreamRequest
+from relaytree.node.output.stream_protocol import SESSION_RESOURCE, StreamProtocol, StreamRequest
 from relaytree.node.requests import get_drain_reason, is_out_of_service, resolve_channel
 from relaytree.node.timing import ADMISSION_TIMEOUT_S, MIN_RETRY_DELAY_S, RESPONSE_MARGIN_S
+from relaytree.node.workers.load import WorkerLoad
 from relaytree.node.workers.messages import StreamFormat
 from relaytree.node.workers.pool import WorkerPool
 from relaytree.runtime.authorization import Permission
@@ -34,7 +41,7 @@ MAX_VIEWER_COUNT = 100_000_000
 # A player cannot retry as a program does, so stream.ts waits out a keyframe interval above the replay duration.
 PLAYER_KEYFRAME_TIMEOUT_S = 15.0
 _MIN_RECONNECT_FREE_SHARE = 0.3  # On a fuller edge, another handshake would mostly add load.
-_SINK_TYPES = {"frames": RecordResponse, "stream.ts": TransportStreamResponse}
+_SINK_TYPES = {"frames": RecordResponse, "stream.ts": TransportStreamResponse, SESSION_RESOURCE: AdmissionResponse}
 _STREAM_HEADERS = {"Cache-Control": "no-store", "X-Accel-Buffering": "no"}  # The second disables buffering in nginx.
 
 
@@ -58,6 +65,8 @@ def _check_viewer_count(permission: Permission, viewer_count: int) -> None:
 def _parse_parameters(request: StreamRequest, permission: Permission) -> tuple[int, int | None, float | None]:
     """Return the `viewer_count`, `after_sequence` and `keyframe_timeout_s` of the `Viewer`."""
     query, keyframe_timeout_s = request.url.query, None
+    if request.resource == SESSION_RESOURCE:
+        return 1, None, PLAYER_KEYFRAME_TIMEOUT_S if request.starts_at_keyframe else None
     if request.resource == "stream.ts":
         keyframe_timeout_s = PLAYER_KEYFRAME_TIMEOUT_S
     elif (start := query.get("start", "live")) == "keyframe":
@@ -90,8 +99,14 @@ class SubscriptionService:
         data_plane.plan.stale_index_callbacks.append(self._discard_channels)
         data_plane.plan.directory_callbacks.append(self._end_streams_if_removed)
 
-    async def open_stream(self, request: StreamRequest, permission: Permission, protocol: StreamProtocol) -> str | None:
-        """Implements `stream_protocol.OpenStream`."""
+    async def open_stream(
+        self,
+        request: StreamRequest,
+        permission: Permission,
+        protocol: StreamProtocol,
+        handle_admission: Callable[[], None] | None = None,
+    ) -> str | None:
+        """Implements `stream_protocol.OpenStream`. `handle_admission` replaces the response, and may hold capacity."""
         parameters, steering = _parse_parameters(request, permission), None
         channel = resolve_channel(self._data_plane, request.channel_name)
         if request.collection == "watch":
@@ -114,7 +129,7 @@ class SubscriptionService:
         viewer = Viewer(sink, *parameters, is_steered=steering is not None)
         viewer.accepts_gap = not isinstance(sink, TransportStreamResponse)
         try:
-            return await self._serve_viewer(request, protocol, channel, viewer, steering)
+            return await self._serve_viewer(request, protocol, channel, viewer, steering, handle_admission)
         except HttpError as error:
             if error.reason != "capacity":
                 raise
@@ -122,6 +137,21 @@ class SubscriptionService:
                 self.capacity.record_refusal(channel)
                 raise
             return location
+
+    def hold_capacity(self, channel: int, sink: Sink, worker_load: WorkerLoad, is_steered: bool) -> Callable[[], None]:
+        """Count a viewer that has no stream of its own, or raise `HttpError`. Return the function that releases it."""
+        feed, viewer, subscription_id = (
+            self.get_feed(channel),
+            Viewer(sink, is_steered=is_steered),
+            secrets.token_hex(12),
+        )
+        allocation = self.capacity.create_allocation(viewer, channel, worker_load, time.monotonic())
+        if (refusal := self.capacity.start_stream(allocation)) is not None:
+            self.capacity.release(allocation)
+            raise HttpError(503, refusal.reason, refusal.message)
+        self.subscriptions[subscription_id] = feed, viewer
+        self._steered_count += is_steered
+        return partial(self._release_viewer, subscription_id, allocation)
 
     async def patch_subscription(self, request: web.Request) -> web.Response:
         change = await read_json_body(request, _SubscriptionChange)
@@ -187,9 +217,10 @@ class SubscriptionService:
         channel: int,
         viewer: Viewer,
         steering: SteeredRequest | None,
+        handle_admission: Callable[[], None] | None,
     ) -> str | None:
         self._verify_channel_index(request.channel_name, channel)
-        feed, sink, subscription_id = self._get_feed(channel), viewer.sink, secrets.token_hex(12)
+        feed, sink, subscription_id = self.get_feed(channel), viewer.sink, secrets.token_hex(12)
         assert isinstance(sink, RecordResponse)
         request_time_s = protocol.get_arrival_time_s() if steering is None else steering.start_time_s
         allocation = self.capacity.create_allocation(viewer, channel, protocol.transport.worker.load, request_time_s)
@@ -214,6 +245,10 @@ class SubscriptionService:
             if sink.refusal is not None:
                 raise HttpError(503, sink.refusal.reason, sink.refusal.message)
             self._raise_capacity_refusal(request, self.capacity.start_stream(allocation))
+            if handle_admission is not None:
+                self.capacity.release(allocation)
+                handle_admission()
+                return None
             headers = {"Content-Type": _SINK_TYPES[request.resource].content_type, "Subscription-Id": subscription_id}
             protocol.start_response(_STREAM_HEADERS | headers, request.is_chunked)
             if request.is_head:
@@ -287,7 +322,7 @@ class SubscriptionService:
             rate_kbps=1000 * allocation.rate_mbps,
         )
 
-    def _get_feed(self, channel: int) -> ChannelFeed:
+    def get_feed(self, channel: int) -> ChannelFeed:
         if channel not in self._feeds:
             self._feeds[channel] = ChannelFeed(channel, self._data_plane, _LoopClock(), ResponseGroup)
         return self._feeds[channel]

@@ -181,6 +181,12 @@ class WorkerTransport(asyncio.Transport):
         protocol.connection_made(self)
         return protocol
 
+    def detach_protocol(self) -> None:
+        """The worker answers the next requests, so no timer of the previous protocol may close the connection."""
+        self.switch_protocol(self._create_protocol())
+        if self.refusal is not None:
+            self.close()
+
     def handle_closed(self) -> None:
         protocol, self._protocol, self.handle_stream_failure, self._is_closing = self._protocol, None, None, True
         if protocol is not None:

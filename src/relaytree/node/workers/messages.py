@@ -6,6 +6,7 @@ All worker processes receive the same commands, and each ignores the connections
 import msgspec
 
 from relaytree.model.refusal import Refusal
+from relaytree.node.workers.hls_messages import HlsCommand, HlsEvent
 
 # A worker stops reading a connection after this many bytes, until `ResumeReading`.
 READ_WINDOW_BYTES = 8 << 10
@@ -127,8 +128,9 @@ Command = (
     | Adopt
     | SetCertificate
     | RequestReport
+    | HlsCommand
 )
-Event = Received | Closed | StreamFailed | Report
+Event = Received | Closed | StreamFailed | Report | HlsEvent
 
 
 class CommandBatch(msgspec.Struct, array_like=True, gc=False):

@@ -93,6 +93,11 @@ class OutputScheduler:
         self._background_duration_s += background_duration_s
         self._background_time_s += _LIVE_TO_BACKGROUND_RATIO * min(background_duration_s, _SLICE_DURATION_S)
 
+    def record_responses(self, duration_s: float, sent_bytes: int) -> None:
+        """Account for HLS responses, which are live output too."""
+        self._busy_duration_s += duration_s
+        self._sent_bytes += sent_bytes
+
     def add_writable(self, connection: Connection) -> None:
         """`connection` is blocked, and its socket may accept data."""
         if connection.is_starting:

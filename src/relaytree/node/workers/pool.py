@@ -17,7 +17,7 @@ from relaytree.node.io.child_process import REPORT_INTERVAL_S, RESTART_DELAY_S, 
 from relaytree.node.io.connections import TCP_NOTSENT_LOWAT
 from relaytree.node.io.frame_store import FrameStore
 from relaytree.node.io.message_pipe import encode_message
-from relaytree.node.workers import messages
+from relaytree.node.workers import hls_messages, messages
 from relaytree.node.workers.handle import LocalWorker, ProcessQueue, WorkerHandle, WorkerProcess, WorkerTransport
 from relaytree.node.workers.load import MAX_BUSY_SHARE, MIN_CAPACITY
 from relaytree.node.workers.output import LOAD_SMOOTHING_WEIGHT
@@ -48,7 +48,8 @@ _logger = structlog.get_logger()
 class WorkerPool:
     """`handle_reports` is called after each round of reports, while the pool has connections."""
 
-    create_protocol: Callable[[], asyncio.Protocol]  # Set it before `start_listening`.
+    create_protocol: Callable[[], asyncio.Protocol]  # Set these before `start_listening`.
+    handle_hls_event: Callable[[WorkerHandle, hls_messages.RequestLease | hls_messages.Fetch], None]
 
     def __init__(self, max_process_count: int) -> None:
         self.max_process_count = max_process_count
@@ -261,8 +262,13 @@ class WorkerPool:
         for event in events:
             if isinstance(event, messages.Report):
                 self._record_report(worker, event)
+            elif isinstance(event, hls_messages.RequestLease | hls_messages.Fetch):
+                self.handle_hls_event(worker, event)
             elif (transport := worker.transports.get(event.connection_id)) is None:
                 continue
+            elif isinstance(event, hls_messages.Detached):
+                worker.new_transports.pop(transport, None)
+                transport.detach_protocol()
             elif isinstance(event, messages.StreamFailed):
                 if transport.handle_stream_failure is not None:
                     transport.handle_stream_failure(event.refusal)

@@ -15,6 +15,8 @@ from relaytree.model.refusal import Refusal
 from relaytree.node.timing import MAX_LAG_S
 from relaytree.node.workers import messages
 from relaytree.node.workers.connection import Chunk, Connection, split_segments
+from relaytree.node.workers.hls_cache import REQUEST_PREFIXES, HlsCache
+from relaytree.node.workers.hls_messages import HlsCommand
 from relaytree.node.workers.messages import Command, CommandBatch, Event, RecordReference
 from relaytree.node.workers.output import OutputScheduler, encode_body
 from relaytree.node.workers.slow_viewers import list_slow_streams
@@ -40,6 +42,7 @@ class Worker:
         self._descriptor_socket, self._send_events = descriptor_socket, send_events
         self._frame_memory = memoryview(b"" if frame_memory is None else frame_memory)
         self._scheduler = OutputScheduler(self._read_connection, self._fail_stream)
+        self._hls = HlsCache(self._frame_memory, self._add_event, self._pass_on_input, self._scheduler.record_responses)
         self._connections: dict[int, Connection] = {}
         self._streams: dict[int, Connection] = {}
         self._events: list[Event] = []
@@ -81,12 +84,16 @@ class Worker:
 
     def handle_closed(self, connection: Connection) -> None:
         del self._connections[connection.id]
+        self._hls.clients.pop(connection.id, None)
         self._stop_stream(connection)
         self._add_event(messages.Closed(connection.id))
 
     def _apply_command(self, command: Command, time_s: float) -> None:
         assert not isinstance(command, messages.WriteFrame)
-        if isinstance(command, messages.RequestReport):
+        if isinstance(command, HlsCommand):
+            self._hls.apply_command(command)
+        elif isinstance(command, messages.RequestReport):
+            self._hls.remove_expired_entries(time.monotonic())
             self._send_report(command.number)
         elif isinstance(command, messages.Adopt):
             if command.pid == os.getpid():
@@ -165,8 +172,15 @@ class Worker:
         self._add_event(self._scheduler.create_report(number, live_share, len(samples), congested_count))
 
     def _read_connection(self, connection: Connection) -> None:
-        if data := connection.read_data():
-            self._add_event(messages.Received(connection.id, data))
+        if not (data := connection.read_data()):
+            return
+        if connection.id in self._hls.clients or (data.startswith(REQUEST_PREFIXES) and connection.format is None):
+            self._hls.receive_input(connection, data)
+        else:
+            self._pass_on_input(connection, data)
+
+    def _pass_on_input(self, connection: Connection, data: bytes) -> None:
+        self._add_event(messages.Received(connection.id, data))
 
     def _fail_stream(self, stream: Connection, refusal: Refusal) -> None:
         self._stop_stream(stream)

@@ -1,0 +1,226 @@
+"""Where an origin cuts a channel into HLS segments and parts, and which numbers they get (sans-I/O).
+
+A *timeline* is a run of continuous timestamps, with one discontinuity index. The renditions of a program share it: the
+first to reach a segment boundary records it, and the others follow. While an origin stays active its numbers are
+consecutive. One that becomes active starts both counters at its wall clock, which advances faster than any counter.
+So it needs nothing from its predecessor, and repeats no number of one that a partition keeps running.
+See journal/hls-numbering.md.
+"""
+
+import math
+from collections import deque
+from dataclasses import dataclass, field
+from typing import NamedTuple
+
+from relaytree.model.node_plan import NodePlan
+from relaytree.node.ingest.media_description import MediaDescription, describe_keyframe
+from relaytree.node.stamps import PART_TARGET_US, Rendition, Stamp, encode_stamp
+
+# Counting half seconds from 2025 keeps the numbers below 2^31 until 2059. Some players hold them in 32 bits.
+_COUNTER_START_US, _COUNTER_INTERVAL_US = 1_735_689_600_000_000, 500_000
+_MIN_TARGET_DURATION_S, _MAX_TARGET_DURATION_S = 2, 6
+_MAX_EXCESS_S = 0.49  # A duration, rounded to an integer, must not exceed the target duration.
+_PART_TARGET_S = PART_TARGET_US / 1e6
+_TIMESTAMP_PERIOD_S = 2**33 / 90_000
+_MIN_JUMP_S = 1.0  # A longer step between two timestamps is a discontinuity, unless pictures are that rare.
+_MAX_FIRST_STEP_S = 12.0
+_ALIGNMENT_TOLERANCE_S = 0.2  # The decoding times of aligned keyframes differ by their encoders' reordering delays.
+_MAX_RENDITION_SKEW_S = 10.0
+_ROUNDING_TOLERANCE_S = 0.01
+_BOUNDARY_COUNT = 16
+_KEYFRAME_SAMPLE_COUNT = 8
+_RATE_SAMPLE_COUNT = 64
+
+
+class _Boundary(NamedTuple):
+    segment_index: int
+    position_s: float  # On the timeline.
+    is_keyframe: bool
+
+
+@dataclass(eq=False)
+class _Timeline:
+    discontinuity_index: int
+    epoch: int  # In which this origin started its counters.
+    start_time_us: int  # The date and the timestamp of position 0.
+    start_timestamp_s: float
+    boundaries: deque[_Boundary] = field(default_factory=lambda: deque(maxlen=_BOUNDARY_COUNT))
+
+    def find_position_s(self, timestamp_s: float) -> float:
+        """Return the position of `timestamp_s` that is nearest to the newest boundary. Timestamps wrap."""
+        newest_s = self.boundaries[-1].position_s
+        return newest_s + math.remainder(timestamp_s - self.start_timestamp_s - newest_s, _TIMESTAMP_PERIOD_S)
+
+
+class Program:
+    """What the renditions of one program share. A channel without a program has its own."""
+
+    def __init__(self) -> None:
+        self.timeline: _Timeline | None = None  # The newest.
+        self.last_segment_index = 0
+        self.renditions: dict[int, tuple[Rendition, int]] = {}  # By channel, with the wall-clock time in µs.
+
+    def list_renditions(self, time_us: int) -> tuple[Rendition, ...]:
+        """Return those that have begun a segment recently."""
+        min_time_us = time_us - 1e6 * (_MAX_TARGET_DURATION_S + 1)
+        return tuple(rendition for rendition, update_us in self.renditions.values() if update_us > min_time_us)
+
+
+class SegmentNumbering:
+    """One channel's. `programs` is by name, and common to the origin's channels."""
+
+    def __init__(self, plan: NodePlan, channel: int, programs: dict[str, Program]) -> None:
+        self._plan, self._channel, self._programs = plan, channel, programs
+        self._program = Program()
+        self._timeline: _Timeline | None = None
+        self._publisher: object = None
+        self._segment_index = self._part_index = self._target_duration_s = 0
+        self._timestamp_s = self._step_s = self._max_step_s = 0.0
+        self._position_s = self._segment_position_s = self._part_position_s = self._keyframe_position_s = 0.0
+        self._due_position_s = 0.0  # No picture before it ends a part, unless it is a keyframe.
+        self._keyframe_intervals_s = deque[float](maxlen=_KEYFRAME_SAMPLE_COUNT)
+        self._is_independent = False  # The open segment begins with a keyframe.
+        self._description = MediaDescription("", 0, 0)
+        self._segment_start_bytes = 0
+        self._segment_sizes = deque[tuple[int, float]](maxlen=_RATE_SAMPLE_COUNT)  # In bytes and in seconds.
+
+    def interrupt(self) -> None:
+        """Begin a discontinuity with the next picture."""
+        self._publisher = None
+
+    def stamp_picture(
+        self, publisher: object, payload: bytes, is_keyframe: bool, timestamp_s: float, time_us: int, total_bytes: int
+    ) -> bytes:
+        """Return the encoded stamp of a frame with a decoding time, or nothing if it begins no part.
+
+        `time_us` is its arrival on the wall clock. `total_bytes` counts the bytes of `publisher` that precede it.
+        """
+        step_s, self._timestamp_s = (timestamp_s - self._timestamp_s) % _TIMESTAMP_PERIOD_S, timestamp_s
+        is_continuous = publisher is self._publisher and step_s <= self._max_step_s
+        if is_continuous:
+            self._position_s += step_s
+            if self._position_s + step_s < self._due_position_s and not is_keyframe:
+                return b""
+            self._step_s, self._max_step_s = step_s, max(_MIN_JUMP_S, 2 * step_s)
+        elif not is_keyframe and publisher is not self._publisher:
+            return b""
+        if is_keyframe:
+            self._description = describe_keyframe(payload)
+        if not is_continuous:
+            is_discontinuity = self._enter_timeline(publisher, time_us, is_keyframe)
+            return self._start_segment(is_keyframe, is_discontinuity, time_us, total_bytes)
+        if is_keyframe:
+            self._keyframe_intervals_s.append(self._position_s - self._keyframe_position_s)
+            self._keyframe_position_s = self._position_s
+        if self._is_segment_due(is_keyframe):
+            self._segment_sizes.append(
+                (total_bytes - self._segment_start_bytes, self._position_s - self._segment_position_s)
+            )
+            return self._start_segment(is_keyframe, False, time_us, total_bytes)
+        if self._position_s + step_s <= self._part_position_s + _PART_TARGET_S:
+            return b""
+        self._part_index += 1
+        return encode_stamp(Stamp(*self._start_part()))
+
+    def _enter_timeline(self, publisher: object, time_us: int, is_keyframe: bool) -> bool:
+        """Join the program's timeline if the timestamp fits it, or else start one. Return whether it has changed."""
+        plan, previous = self._plan, self._timeline
+        definition = plan.directory.channels[self._channel]
+        self._program = program = self._programs.setdefault(definition.program or definition.name, Program())
+        self._publisher, self._step_s, self._max_step_s = publisher, 0.0, _MAX_FIRST_STEP_S
+        self._keyframe_intervals_s.clear()
+        timeline = program.timeline
+        if timeline is not None and timeline.epoch < plan.get_assignment(self._channel).epoch:
+            timeline = None  # Another origin may have numbered the channel since then.
+        if previous is None or timeline is None:
+            declared_s = round(definition.keyframe_interval_s)
+            self._target_duration_s = min(max(declared_s, _MIN_TARGET_DURATION_S), _MAX_TARGET_DURATION_S)
+        if timeline is not None and self._can_join(timeline, time_us):
+            self._position_s = timeline.find_position_s(self._timestamp_s)
+        else:
+            if timeline is None:
+                index = max((time_us - _COUNTER_START_US) // _COUNTER_INTERVAL_US, program.last_segment_index + 1)
+                timeline = _Timeline(index, plan.epoch or 0, time_us, self._timestamp_s)
+            else:
+                index, start_time_us = program.last_segment_index + 1, max(time_us, self._compute_time_us(1))
+                timeline = _Timeline(timeline.discontinuity_index + 1, timeline.epoch, start_time_us, self._timestamp_s)
+            timeline.boundaries.append(_Boundary(index, 0.0, is_keyframe))
+            program.timeline, self._position_s = timeline, 0.0
+        self._timeline, self._keyframe_position_s = timeline, self._position_s
+        return timeline is not previous
+
+    def _can_join(self, timeline: _Timeline, time_us: int) -> bool:
+        position_s = timeline.find_position_s(self._timestamp_s)
+        is_near = abs(position_s - timeline.boundaries[-1].position_s) < _MAX_RENDITION_SKEW_S
+        is_shared = any(rendition.channel != self._channel for rendition in self._program.list_renditions(time_us))
+        if timeline is self._timeline:  # Its encoder has reconnected, and the other renditions have continued.
+            return is_near and is_shared and position_s > self._position_s
+        return is_near and is_shared
+
+    def _find_next_boundary(self) -> _Boundary | None:
+        assert self._timeline is not None
+        boundaries = self._timeline.boundaries
+        if boundaries[-1].segment_index <= self._segment_index:
+            return None
+        return next(boundary for boundary in boundaries if boundary.segment_index > self._segment_index)
+
+    def _get_max_duration_s(self) -> float:
+        """If keyframes are too rare anyway, equal segments make each of them begin one."""
+        max_duration_s = self._target_duration_s + _MAX_EXCESS_S
+        is_gop_too_long = min(self._keyframe_intervals_s, default=0.0) > max_duration_s or not self._is_independent
+        return self._target_duration_s + _ROUNDING_TOLERANCE_S if is_gop_too_long else max_duration_s
+
+    def _is_segment_due(self, is_keyframe: bool) -> bool:
+        duration_s = self._position_s - self._segment_position_s
+        if duration_s < _ROUNDING_TOLERANCE_S:
+            return False
+        if duration_s + self._step_s > self._get_max_duration_s():
+            return True
+        if (boundary := self._find_next_boundary()) is not None:
+            if is_keyframe:
+                return self._position_s >= boundary.position_s - _ALIGNMENT_TOLERANCE_S
+            return not boundary.is_keyframe and self._position_s >= boundary.position_s - _ROUNDING_TOLERANCE_S
+        return is_keyframe and (
+            not self._is_independent
+            or duration_s >= self._target_duration_s - _ROUNDING_TOLERANCE_S
+            or duration_s + max(self._keyframe_intervals_s) > self._get_max_duration_s()
+        )
+
+    def _start_segment(self, is_keyframe: bool, is_discontinuity: bool, time_us: int, total_bytes: int) -> bytes:
+        assert self._timeline is not None
+        program, boundaries, position_s = self._program, self._timeline.boundaries, self._position_s
+        index = max(self._segment_index + 1, boundaries[0].segment_index)
+        for boundary in boundaries:
+            if boundary.position_s <= position_s + _ALIGNMENT_TOLERANCE_S:
+                index = max(index, boundary.segment_index)
+        if index > boundaries[-1].segment_index:
+            boundaries.append(_Boundary(index, position_s, is_keyframe))
+        self._segment_index, self._part_index, self._segment_position_s = index, 0, position_s
+        self._is_independent, self._segment_start_bytes = is_keyframe, total_bytes
+        program.last_segment_index = max(program.last_segment_index, index)
+        program.renditions[self._channel] = Rendition(self._channel, *self._description, *self._find_rates()), time_us
+        details = self._target_duration_s, is_discontinuity, program.list_renditions(time_us)
+        return encode_stamp(Stamp(*self._start_part(), *details))
+
+    def _start_part(self) -> tuple[int, int, int, int]:
+        """Return the first fields of its stamp."""
+        assert self._timeline is not None
+        self._part_position_s = self._position_s
+        segment_end_s = self._segment_position_s + self._target_duration_s
+        self._due_position_s = min(self._position_s + _PART_TARGET_S, segment_end_s)
+        return self._segment_index, self._part_index, self._timeline.discontinuity_index, self._compute_time_us(0)
+
+    def _compute_time_us(self, step_count: int) -> int:
+        """Return the date `step_count` pictures after the latest one, or 0 before the first."""
+        position_s = self._position_s + step_count * self._step_s
+        return 0 if self._timeline is None else self._timeline.start_time_us + round(1e6 * position_s)
+
+    def _find_rates(self) -> tuple[int, int]:
+        """Return the peak and the mean rate of the recent segments in kbit/s; the planned rate before the first."""
+        sizes = [size for size in self._segment_sizes if size[1] >= self._target_duration_s / 2]
+        if not sizes:
+            mean_kbps = math.ceil(self._plan.get_descriptor(self._channel).mean_kbps)
+            return mean_kbps, mean_kbps
+        total_bytes, total_duration_s = map(sum, zip(*sizes, strict=True))
+        peak_rate = max(size_bytes / duration_s for size_bytes, duration_s in sizes)
+        return math.ceil(peak_rate / 125), math.ceil(total_bytes / total_duration_s / 125)

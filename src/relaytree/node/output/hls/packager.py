@@ -1,0 +1,173 @@
+"""One channel's HLS resources at an edge, from the output of its feed (sans-I/O)."""
+
+import re
+from collections.abc import Callable
+from typing import NamedTuple
+from urllib.parse import parse_qsl
+
+from relaytree.model.errors import InputError
+from relaytree.model.records import LatePayload
+from relaytree.model.refusal import Refusal
+from relaytree.node.core.streams.ordering import Gap
+from relaytree.node.core.wire import FRAME_ROUTING_HEADER
+from relaytree.node.interface import RECORD_OFFSET, Buffer
+from relaytree.node.output.hls.playlists import MEDIA_PLAYLIST_NAME, render_media_playlist
+from relaytree.node.output.hls.window import SegmentWindow, can_start_window
+from relaytree.node.stamps import MIN_SEGMENT_COUNT, PAYLOAD_OFFSET, Rendition, Stamp, split_frame
+from relaytree.runtime.http import HttpError, parse_integer
+
+WHOLE_SEGMENT = 1 << 32  # A part index above every real one.
+_MAX_SEGMENT_LEAD = 2  # A blocking reload may ask for this many segments beyond the last one.
+_MEDIA_NAME = re.compile(r"(\d{1,12})(?:\.(\d{1,4}))?\.ts", re.ASCII)
+
+
+class Request(NamedTuple):
+    is_playlist: bool
+    position: tuple[int, int] | None  # The segment index and the part index. None for a playlist that does not block.
+
+
+class Content(NamedTuple):
+    chunks: list[bytes]
+    duration_s: float  # Of the media.
+
+
+def parse_request(resource: str) -> Request:
+    """`resource` is the last segment of a path, with the query of a playlist."""
+    if match := _MEDIA_NAME.fullmatch(resource):
+        return Request(False, (int(match[1]), WHOLE_SEGMENT if match[2] is None else int(match[2])))
+    name, _, query = resource.partition("?")
+    if name != MEDIA_PLAYLIST_NAME:
+        raise HttpError(404, "not_found", f"{name[:40]!r} is no playlist, segment or part")
+    parameters = dict(parse_qsl(query))
+    if "_HLS_msn" not in parameters:
+        if "_HLS_part" in parameters:
+            raise InputError("_HLS_part is given without _HLS_msn")
+        return Request(True, None)
+    part_index = parse_integer("_HLS_part", parameters.get("_HLS_part", str(WHOLE_SEGMENT)))
+    return Request(True, (parse_integer("_HLS_msn", parameters["_HLS_msn"]), part_index))
+
+
+class Packager:
+    """The feed's `Sink` for all HLS sessions of a channel. `handle_change` is called when an answer may have changed.
+
+    When the numbers do not continue, as after a change of origin, a new window replaces the former one. Playlists that
+    do not block show the former window until the new one has a segment, so that players get its last segment too.
+    """
+
+    def __init__(self, handle_change: Callable[[], None], list_other_renditions: Callable[[], list[str]]) -> None:
+        self.renditions: tuple[Rendition, ...] = ()
+        self.failure: Refusal | None = None  # From the end of the feed's stream until the next one starts.
+        self.is_open = False  # The feed has this sink.
+        self.is_playable = False  # Playlists are served from now on.
+        self._handle_change, self._list_other_renditions = handle_change, list_other_renditions
+        self._window: SegmentWindow | None = None
+        self._former_window: SegmentWindow | None = None
+        self._last_frame: Buffer | None = None
+        self._playlist: bytes | None = None  # Of `_window`.
+
+    @property
+    def target_duration_s(self) -> int | None:
+        return None if (window := self._window or self._former_window) is None else window.target_duration_s
+
+    @property
+    def is_startable(self) -> bool:
+        """Whether every player can start with the present playlist."""
+        return self._window is not None and self._window.count_complete_segments() >= MIN_SEGMENT_COUNT
+
+    def has_other_format(self) -> bool:
+        """Return whether the latest frame shows that the publisher sends no MPEG-TS."""
+        return self._last_frame is not None and self._last_frame[PAYLOAD_OFFSET : PAYLOAD_OFFSET + 1] != b"\x47"
+
+    def find_last_sequence(self) -> int | None:
+        return None if self._last_frame is None else FRAME_ROUTING_HEADER.unpack_from(self._last_frame)[5]
+
+    def write_frame(self, frame: Buffer) -> None:
+        self._last_frame, self.failure = frame, None
+        if frame[RECORD_OFFSET]:
+            payload, stamp = split_frame(frame)
+            assert stamp is not None
+            self._add_stamped_frame(frame, payload, stamp)
+        elif self._window is not None:
+            self._window.add_payload(frame, frame[PAYLOAD_OFFSET:])
+
+    def write_gap(self, gap: Gap, reason: str) -> None:
+        if self._window is not None:
+            self._window.discard_open_part()
+
+    def write_keepalive(self) -> None:
+        self.failure = None
+        self._copy_frames()
+
+    def write_lateness(self, lateness: LatePayload) -> None:
+        """A playlist has no such tag. Its dates show the lateness."""
+
+    def close(self, refusal: Refusal) -> None:
+        self.failure, self.is_open = refusal, False
+        if refusal.reason == "sequence_ahead":
+            self.write_gap(Gap(0, 0), refusal.reason)
+            self._last_frame = None
+        self._copy_frames()
+        self._handle_change()
+
+    def find_content(self, request: Request) -> Content | None:
+        """Return None if `request` must wait for later frames. Raise `HttpError` or `InputError` if none can help."""
+        if not self.is_playable:
+            return None
+        if not request.is_playlist:
+            assert request.position is not None
+            return self._find_media(*request.position)
+        window, former_window = self._window, self._former_window
+        if former_window is not None and (window is None or not window.count_complete_segments()):
+            last_position = former_window.position[0] - 1, len(former_window.segments[-1].parts) - 1
+            if request.position is None or request.position <= last_position:
+                return Content([render_media_playlist(former_window)], 0.0)
+        if window is None or not window.segments[0].parts:
+            return None
+        if request.position is not None and not _is_listed(window, *request.position):
+            return None
+        if self._playlist is None:
+            self._playlist = render_media_playlist(window, self._list_other_renditions())
+        return Content([self._playlist], 0.0)
+
+    def _find_media(self, segment_index: int, part_index: int) -> Content | None:
+        for window in filter(None, (self._window, self._former_window)):
+            open_index, open_part_index = window.position
+            if (segment := window.get_segment(segment_index)) is None:
+                continue
+            if segment_index == open_index and part_index in (open_part_index, WHOLE_SEGMENT):
+                return None
+            parts = segment.parts if part_index == WHOLE_SEGMENT else segment.parts[part_index : part_index + 1]
+            if chunks := [part.data for part in parts if part.data]:
+                return Content(chunks, sum(part.duration_us for part in parts if part.data) / 1e6)
+        name = f"segment {segment_index}" if part_index == WHOLE_SEGMENT else f"part {segment_index}.{part_index}"
+        raise HttpError(404, "not_found", f"{name} has expired, does not exist yet or is a gap")
+
+    def _add_stamped_frame(self, frame: Buffer, payload: Buffer, stamp: Stamp) -> None:
+        window = self._window
+        if window is not None and window.can_continue(stamp):
+            window.add_stamped_frame(frame, payload, stamp)
+        else:
+            if window is not None:
+                window.close()
+                self._former_window = window if self.is_playable and window.segments[0].parts else self._former_window
+            self._window = window = SegmentWindow(frame, payload, stamp) if can_start_window(frame, stamp) else None
+        if self.is_startable:
+            self.is_playable, self._former_window = True, None
+        self.renditions, self._playlist = stamp.renditions or self.renditions, None
+        self._handle_change()
+
+    def _copy_frames(self) -> None:
+        """A frame keeps a block of the receive arena in memory."""
+        self._last_frame = self._last_frame and bytes(self._last_frame[: PAYLOAD_OFFSET + 1])
+        if self._window is not None:
+            self._window.copy_open_part()
+
+
+def _is_listed(window: SegmentWindow, segment_index: int, part_index: int) -> bool:
+    """A part index beyond the end of its segment stands for the first part of the next one."""
+    open_index, open_part_index = window.position
+    if segment_index > open_index - (not open_part_index) + _MAX_SEGMENT_LEAD:
+        raise InputError(f"_HLS_msn={segment_index}; expected at most {open_index + _MAX_SEGMENT_LEAD - 1}")
+    if segment_index == open_index - 1 and window.has_parts and part_index != WHOLE_SEGMENT and not open_part_index:
+        return (segment := window.get_segment(segment_index)) is None or part_index < len(segment.parts)
+    return (segment_index, part_index) < (open_index, open_part_index * window.has_parts)

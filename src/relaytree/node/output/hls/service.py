@@ -1,0 +1,312 @@
+"""The relay process's side of HLS: multivariant playlists, and the workers' requests for leases and resources."""
+
+import asyncio
+import time
+from collections.abc import Callable
+from dataclasses import replace
+from functools import partial
+from urllib.parse import unquote
+
+from aiohttp import hdrs, web
+from yarl import URL
+
+from relaytree.model.errors import InputError
+from relaytree.model.node_plan import BACKUP_TREE, NO_NODE, StaleIndexes
+from relaytree.model.steering import order_overflow_edges
+from relaytree.model.token_bucket import TokenBucket
+from relaytree.node.control.peers import PeerService
+from relaytree.node.interface import DataPlane
+from relaytree.node.output.hls import playlists
+from relaytree.node.output.hls.packager import Content, Request, parse_request
+from relaytree.node.output.hls.session_tokens import SessionClaims, SessionSigner, create_claims
+from relaytree.node.output.hls.sessions import MAX_FETCH_SPEED, Hold, Session, SessionTable
+from relaytree.node.output.hls.streams import HlsStream
+from relaytree.node.output.stream_protocol import StreamProtocol, StreamRequest, format_response_head
+from relaytree.node.output.subscriptions import SubscriptionService
+from relaytree.node.requests import get_unready_reason, resolve_channel
+from relaytree.node.timing import RETRY_GRACE_S
+from relaytree.node.workers import hls_messages
+from relaytree.node.workers.handle import WorkerHandle
+from relaytree.node.workers.load import WorkerLoad
+from relaytree.runtime.authorization import Permission
+from relaytree.runtime.http import PERMISSION_KEY, HttpError, HttpServer, read_token
+
+_CHECK_INTERVAL_S = RETRY_GRACE_S / 2
+_SESSION_CHECK_INTERVAL_S = 1.0
+_PLAYLIST_HEADERS = {"Content-Type": playlists.CONTENT_TYPE, "Cache-Control": "no-store"}
+# A shared cache would serve a session's URIs to viewers that no edge has admitted.
+_MEDIA_HEADERS = {"Content-Type": "video/mp2t", "Cache-Control": "private, max-age=60"}
+_RESPONSE_COST_S = 0.002  # The least that a response is charged, in seconds of media.
+_MAX_INLINE_BYTES = 8 << 10  # A larger chunk reaches a worker process through shared memory.
+_MAX_STORED_BYTES = 4 << 20
+_TRANSFERS_PER_S, _TRANSFER_BURST_COUNT = 500, 10_000  # Each opens a connection to another edge.
+
+
+class HlsService:
+    def __init__(
+        self, data_plane: DataPlane, subscriptions: SubscriptionService, server: HttpServer, peers: PeerService
+    ) -> None:
+        self._data_plane, self._subscriptions, self._server = data_plane, subscriptions, server
+        self._signer, self._table = SessionSigner(peers.link_secret), SessionTable(data_plane.plan, peers)
+        self.sessions = self._table.sessions
+        self._streams: dict[int, HlsStream] = {}
+        self._programs: dict[str, list[int]] | None = None  # The channels of each.
+        self._timer: asyncio.TimerHandle | None = None
+        self._session_check_time_s = 0.0
+        self._transfer_tasks: set[asyncio.Task[None]] = set()
+        self._transfer_budget = TokenBucket(time.monotonic(), _TRANSFER_BURST_COUNT)
+        self._transfer_budget.rate = _TRANSFERS_PER_S
+        data_plane.plan.directory_callbacks.append(self._discard_programs)
+        data_plane.plan.stale_index_callbacks.append(self._discard_channels)
+
+    def resolve_renditions(self, name: str) -> list[int]:
+        """Return the channels of a program, or the one channel of that name. Raise like `resolve_channel`."""
+        if get_unready_reason(self._data_plane) is None and name in self._get_programs():
+            return self._get_programs()[name]
+        return [resolve_channel(self._data_plane, name)]
+
+    async def open_session(
+        self, request: StreamRequest, permission: Permission, protocol: StreamProtocol
+    ) -> str | None:
+        """Implements `stream_protocol.OpenStream` for a multivariant playlist."""
+        plan = self._data_plane.plan
+        names = [plan.directory.channels[channel].name for channel in self.resolve_renditions(request.channel_name)]
+        for name in names[:-1]:
+            try:
+                return await self._admit_session(request, name, permission, protocol)
+            except HttpError as error:
+                if error.reason != "no_publisher":
+                    raise
+        return await self._admit_session(request, names[-1], permission, protocol)
+
+    async def get_channel_list(self, request: web.Request) -> web.Response:
+        if (refusal := get_unready_reason(self._data_plane)) is not None:
+            raise HttpError(503, refusal.reason, refusal.message)
+        plan, permitted_name = self._data_plane.plan, request[PERMISSION_KEY].channel
+        channels = [channel for channel in plan.directory.channels if not channel.is_removed]
+        names = dict.fromkeys(channel.program or channel.name for channel in channels)
+        if permitted_name is not None:
+            is_known = permitted_name in names or permitted_name in plan.channel_indexes
+            names = dict.fromkeys([permitted_name] if is_known else [])
+        base_url = plan.directory.nodes[plan.index].http_url or f"{request.scheme}://{request.host}"
+        query = URL().with_query(token=read_token(request.headers.get(hdrs.AUTHORIZATION, ""), request.rel_url))
+        entries = ((name, f"{base_url}/v1/watch/{playlists.quote_name(name)}/index.m3u8{query}") for name in names)
+        headers = {"Content-Type": "audio/x-mpegurl; charset=utf-8", "Cache-Control": "no-store"}
+        return web.Response(body=playlists.render_channel_list(entries), headers=headers)
+
+    def handle_event(self, worker: WorkerHandle, event: hls_messages.RequestLease | hls_messages.Fetch) -> None:
+        first_name, _, second_name = event.key.decode("latin-1").partition("/")
+        if isinstance(event, hls_messages.RequestLease):
+            self._request_lease(worker, event, first_name, unquote(second_name))
+            return
+        try:
+            request, channel = parse_request(second_name), resolve_channel(self._data_plane, unquote(first_name))
+            if channel not in self._streams:
+                raise HttpError(503, "unreachable", f"{self._data_plane.plan.name} has released the channel")
+        except (HttpError, InputError) as error:
+            self._send_resource(worker, event.key, None, error)
+        else:
+            self._streams[channel].add_request(request, partial(self._send_resource, worker, event.key, request))
+
+    def close(self) -> None:
+        if self._timer is not None:
+            self._timer.cancel()
+        for task in self._transfer_tasks:
+            task.cancel()
+
+    async def _admit_session(
+        self, request: StreamRequest, channel_name: str, permission: Permission, protocol: StreamProtocol
+    ) -> str | None:
+        """Steer and admit the request like one for a stream. Its stream then continues as that of the session."""
+        channel, scope = resolve_channel(self._data_plane, channel_name), request.channel_name
+        claims = create_claims(self._data_plane.plan.index, self._select_second_edge(channel), time.time())
+        session = Session(claims, scope, request.collection == "watch", time.monotonic())
+        is_warm = channel in self._streams and self._streams[channel].packager.is_startable
+        channel_request = replace(request, channel_name=channel_name, starts_at_keyframe=not is_warm)
+
+        def start_session() -> None:
+            self._hold_channel(session, channel, protocol.transport.worker.load)
+
+        try:
+            location = await self._subscriptions.open_stream(channel_request, permission, protocol, start_session)
+            request.is_persistent = channel_request.is_persistent
+            if location is not None:
+                return location
+            stream = self._streams[channel]
+            await stream.wait_until_startable()
+            body = self._render_playlist(request, claims, channel, stream)
+            if not request.is_head and channel in session.holds:
+                session.lease_time_s = session.holds[channel].lease_time_s = time.monotonic()
+                self.sessions[claims.session_id] = session
+            protocol.answer_request(request.is_persistent, 200, dict(_PLAYLIST_HEADERS), body, request.is_head)
+            return None
+        finally:
+            if claims.session_id not in self.sessions and channel in session.holds:
+                session.release_channel(channel)
+
+    def _render_playlist(self, request: StreamRequest, claims: SessionClaims, channel: int, stream: HlsStream) -> bytes:
+        directory, channels = self._data_plane.plan.directory, self.resolve_renditions(request.channel_name)
+        renditions = sorted(
+            (rendition for rendition in stream.packager.renditions if rendition.channel in channels),
+            key=lambda rendition: (rendition.channel != channel, rendition.channel),
+        )
+        path = f"hls/{self._signer.sign_token(claims, request.channel_name)}"
+        # Some players resolve a relative URI against the URL that they requested before a redirect.
+        edges = [claims.first_edge] * ("via" in request.url.query) + [claims.second_edge]
+        urls = [directory.nodes[edge].http_url if edge < len(directory.nodes) else None for edge in edges]
+        base_urls = [f"../../{path}"] * (len(edges) == 1 or not urls[0]) + [f"{url}/v1/{path}" for url in urls if url]
+        named_renditions = [(directory.channels[rendition.channel].name, rendition) for rendition in renditions]
+        return playlists.render_multivariant_playlist(named_renditions, base_urls)
+
+    def _select_second_edge(self, channel: int) -> int:
+        """Return the edge to which steering would send the channel's viewers if this one failed."""
+        plan = self._data_plane.plan
+        planned_edges, standbys = plan.list_viewer_edges(channel), plan.list_ingress_nodes(channel, BACKUP_TREE)
+        edges = *planned_edges, *order_overflow_edges(channel, plan.site_edges, planned_edges, standbys, True)
+        return next((edge for edge in edges if edge != plan.index and plan.directory.nodes[edge].http_url), NO_NODE)
+
+    def _request_lease(self, worker: WorkerHandle, event: hls_messages.RequestLease, token: str, name: str) -> None:
+        try:
+            claims, scope = self._verify_token(token, name)
+            if (session := self.sessions.get(claims.session_id)) is not None:
+                self._renew_lease(worker, event, session, name)
+                return
+            if self._transfer_budget.refill_tokens(time.monotonic()) < 1:
+                raise HttpError(429, "rate_limit", f"over {_TRANSFERS_PER_S} requests per second have no open session")
+        except HttpError as error:
+            self._refuse_lease(worker, event, error)
+            return
+        self._transfer_budget.tokens -= 1
+        task = asyncio.create_task(self._transfer_session(worker, event, claims, scope, name))
+        self._transfer_tasks.add(task)
+        task.add_done_callback(self._transfer_tasks.remove)
+
+    def _verify_token(self, token: str, name: str) -> tuple[SessionClaims, str]:
+        plan = self._data_plane.plan
+        if (refusal := get_unready_reason(self._data_plane)) is not None:
+            raise HttpError(503, refusal.reason, refusal.message)
+        program = plan.directory.channels[plan.channel_indexes[name]].program if name in plan.channel_indexes else None
+        for scope in filter(None, (program, name)):
+            if (claims := self._signer.verify_token(token, scope)) is not None:
+                return claims, scope
+        raise HttpError(403, "forbidden", f"the session in the path is not signed for channel {name[:200]!r}")
+
+    async def _transfer_session(
+        self, worker: WorkerHandle, event: hls_messages.RequestLease, claims: SessionClaims, scope: str, name: str
+    ) -> None:
+        try:
+            if (session := await self._table.transfer_session(claims, scope)) is None:
+                raise HttpError(403, "session_expired", "the session has ended; request index.m3u8 again")
+            self._schedule_check()
+            self._renew_lease(worker, event, session, name)
+        except HttpError as error:
+            self._refuse_lease(worker, event, error)
+
+    def _renew_lease(self, worker: WorkerHandle, event: hls_messages.RequestLease, session: Session, name: str) -> None:
+        channel, now_s = resolve_channel(self._data_plane, name), time.monotonic()
+        session.lease_time_s = now_s
+        if channel in session.holds and session.holds[channel].is_closed:
+            session.release_channel(channel)
+        if channel not in session.holds:
+            self._switch_rendition(session, channel, worker.load)
+        session.holds[channel].lease_time_s = now_s
+        if not session.charge_media(channel, event.spent_s, now_s):
+            message = f"a session is one viewer, and fetches at most {MAX_FETCH_SPEED:g} s of media per second"
+            raise HttpError(429, "rate_limit", message)
+        worker.queue.add_command(hls_messages.Lease(worker.pid, event.key))
+
+    def _refuse_lease(self, worker: WorkerHandle, event: hls_messages.RequestLease, error: HttpError) -> None:
+        worker.queue.add_command(hls_messages.Lease(worker.pid, event.key, b"".join(self._encode_error(error))))
+
+    def _switch_rendition(self, session: Session, channel: int, worker_load: WorkerLoad) -> None:
+        """On a full edge, a session can still replace a rendition by one with a lower rate."""
+        try:
+            self._hold_channel(session, channel, worker_load)
+        except HttpError:
+            get_descriptor = self._data_plane.plan.get_descriptor
+            rate_kbps = get_descriptor(channel).mean_kbps
+            larger_channel = next((held for held in session.holds if get_descriptor(held).mean_kbps >= rate_kbps), None)
+            if larger_channel is None:
+                raise
+            session.release_channel(larger_channel)
+            self._hold_channel(session, channel, worker_load)
+
+    def _hold_channel(self, session: Session, channel: int, worker_load: WorkerLoad) -> None:
+        """Count the session as a viewer of `channel`, or raise `HttpError`."""
+        hold = Hold(time.monotonic())
+        release_capacity = self._subscriptions.hold_capacity(channel, hold, worker_load, session.is_steered)
+        if (stream := self._streams.get(channel)) is None:
+            name, feed = self._data_plane.plan.directory.channels[channel].name, self._subscriptions.get_feed(channel)
+            stream = self._streams[channel] = HlsStream(name, feed, partial(self._list_other_renditions, channel))
+        hold.release, session.holds[channel] = partial(self._release_hold, channel, stream, release_capacity), hold
+        stream.add_sessions(1)
+        self._schedule_check()
+
+    def _release_hold(self, channel: int, stream: HlsStream, release_capacity: Callable[[], None]) -> None:
+        release_capacity()
+        stream.add_sessions(-1)
+        if not stream.session_count and self._streams.get(channel) is stream:
+            del self._streams[channel]
+
+    def _send_resource(
+        self, worker: WorkerHandle, key: bytes, request: Request | None, content: Content | Exception
+    ) -> None:
+        if isinstance(content, Exception):
+            head, body = self._encode_error(content)
+            worker.queue.add_command(hls_messages.Resource(worker.pid, key, head, [body], _RESPONSE_COST_S, False))
+            return
+        assert request is not None
+        headers = _PLAYLIST_HEADERS if request.is_playlist else _MEDIA_HEADERS
+        head = format_response_head(200, headers | {"Content-Length": str(sum(map(len, content.chunks)))})
+        items: list[bytes | tuple[int, int]] = []
+        for chunk in content.chunks:
+            if (store := worker.queue.store) is None or len(chunk) <= _MAX_INLINE_BYTES:
+                items.append(chunk)
+                continue
+            for offset in range(0, len(chunk), _MAX_STORED_BYTES):
+                view = memoryview(chunk)[offset : offset + _MAX_STORED_BYTES]
+                items.append((store.store_data(view), len(view)))
+        cost_s, is_cacheable = max(content.duration_s, _RESPONSE_COST_S), not request.is_playlist
+        worker.queue.add_command(hls_messages.Resource(worker.pid, key, head, items, cost_s, is_cacheable))
+
+    def _encode_error(self, error: Exception) -> tuple[bytes, bytes]:
+        status, headers, body = self._server.encode_error(error)
+        headers |= {"Cache-Control": "no-store", "Content-Length": str(len(body))}
+        return format_response_head(status, headers), body
+
+    def _schedule_check(self) -> None:
+        if self._timer is None and (self._streams or self.sessions):
+            self._timer = asyncio.get_running_loop().call_later(_CHECK_INTERVAL_S, self._check_deadlines)
+
+    def _check_deadlines(self) -> None:
+        now_s, self._timer = time.monotonic(), None
+        if now_s >= self._session_check_time_s:
+            self._session_check_time_s = now_s + _SESSION_CHECK_INTERVAL_S
+            self._table.release_idle_sessions(now_s)
+        if get_unready_reason(self._data_plane) is None:
+            for stream in self._streams.values():
+                stream.check_deadlines(now_s)
+        self._schedule_check()
+
+    def _get_programs(self) -> dict[str, list[int]]:
+        if self._programs is None:
+            self._programs = {}
+            for index, channel in enumerate(self._data_plane.plan.directory.channels):
+                if channel.program is not None and not channel.is_removed:
+                    self._programs.setdefault(channel.program, []).append(index)
+        return self._programs
+
+    def _list_other_renditions(self, channel: int) -> list[str]:
+        channels = self._data_plane.plan.directory.channels
+        program = channels[channel].program if channel < len(channels) else None
+        return [channels[other].name for other in self._get_programs().get(program or "", ()) if other != channel]
+
+    def _discard_programs(self) -> None:
+        self._programs = None
+
+    def _discard_channels(self, stale: StaleIndexes) -> None:
+        for channel in stale.channels.keys() & self._streams.keys():
+            self._streams.pop(channel).packager.close(stale.channels[channel])
+            for session in self.sessions.values():
+                if channel in session.holds:
+                    session.release_channel(channel)

@@ -1,0 +1,41 @@
+"""The signed part of a session's URIs. Every edge can verify it, because its key comes from the link secret."""
+
+import base64
+import hmac
+import secrets
+import struct
+from typing import NamedTuple
+
+_FIELDS = struct.Struct("!10sHHI")
+_SIGNATURE_SIZE_BYTES = 15  # With the fields, a multiple of 3, so that a token has only one spelling.
+_TOKEN_LENGTH = (_FIELDS.size + _SIGNATURE_SIZE_BYTES) * 4 // 3
+
+
+class SessionClaims(NamedTuple):
+    session_id: bytes
+    first_edge: int  # It has admitted the session.
+    second_edge: int  # `NO_NODE` if the playlist lists none.
+    start_time_s: int  # Unix time.
+
+
+def create_claims(first_edge: int, second_edge: int, time_s: float) -> SessionClaims:
+    return SessionClaims(secrets.token_bytes(10), first_edge, second_edge, int(time_s))
+
+
+class SessionSigner:
+    """A token is valid for one `scope`, which is the name of a channel or of a program."""
+
+    def __init__(self, link_secret: bytes) -> None:
+        self._key = hmac.digest(link_secret, b"relaytree hls session", "sha256")
+
+    def sign_token(self, claims: SessionClaims, scope: str) -> str:
+        data = _FIELDS.pack(*claims)
+        signature = hmac.digest(self._key, data + scope.encode(), "sha256")[:_SIGNATURE_SIZE_BYTES]
+        return base64.urlsafe_b64encode(data + signature).decode()
+
+    def verify_token(self, token: str, scope: str) -> SessionClaims | None:
+        """`token` has only the characters of URL-safe Base64."""
+        if len(token) != _TOKEN_LENGTH:
+            return None
+        claims = SessionClaims(*_FIELDS.unpack_from(base64.urlsafe_b64decode(token)))
+        return claims if hmac.compare_digest(self.sign_token(claims, scope), token) else None

@@ -1,0 +1,117 @@
+"""One channel that has HLS sessions: its single viewer at the feed, and the requests that wait for its parts."""
+
+import asyncio
+import math
+import time
+from collections.abc import Callable
+from typing import NamedTuple
+
+from relaytree.model.errors import InputError
+from relaytree.node.core.streams.feed import ChannelFeed
+from relaytree.node.core.streams.viewer import Viewer
+from relaytree.node.output.hls.packager import Content, Packager, Request
+from relaytree.node.output.subscriptions import PLAYER_KEYFRAME_TIMEOUT_S
+from relaytree.runtime.http import HttpError
+
+_BLOCKING_TARGET_COUNT = 3  # A request waits for this many target durations (RFC 8216bis, 6.2.5.2).
+# While the feed repairs a failure, a playlist that does not block stays available for this long. Most players exit at
+# an error, but wait for an unchanged playlist.
+STALE_PLAYLIST_DURATION_S = 15.0
+
+# Takes the content, or the error.
+Answer = Callable[[Content | Exception], None]
+
+
+class _WaitingRequest(NamedTuple):
+    request: Request
+    answer: Answer
+    deadline_s: float
+
+
+class HlsStream:
+    """Call `check_deadlines` several times in `RETRY_GRACE_S`, so that a retry continues the feed's repair."""
+
+    def __init__(self, name: str, feed: ChannelFeed, list_other_renditions: Callable[[], list[str]]) -> None:
+        self.packager = Packager(self._answer_requests, list_other_renditions)
+        self.session_count = 0
+        self._name, self._feed = name, feed
+        self._viewer: Viewer | None = None
+        self._waiting_requests: list[_WaitingRequest] = []
+        self._changed = asyncio.Event()
+        self._live_time_s = -math.inf  # When the packager last had no failure.
+
+    def add_sessions(self, session_count: int) -> None:
+        """With the last session, the stream stops for good."""
+        self.session_count += session_count
+        if self._viewer is None:
+            self._open_stream()
+        elif self.session_count:
+            self._feed.set_viewer_count(self._viewer, self.session_count)
+        else:
+            self._feed.remove_viewer(self._viewer)
+            self._fail_requests(math.inf, "has no session")
+
+    async def wait_until_startable(self) -> None:
+        """Return once every player can start, or raise `HttpError`."""
+        packager = self.packager
+        try:
+            async with asyncio.timeout(timeout_s := 2 * PLAYER_KEYFRAME_TIMEOUT_S):
+                while not packager.is_startable:
+                    if packager.has_other_format():
+                        raise HttpError(409, "not_mpegts", f"HLS requires MPEG-TS, and {self._name} has other records")
+                    if packager.failure is not None:
+                        raise HttpError(503, packager.failure.reason, packager.failure.message)
+                    self._changed.clear()
+                    await self._changed.wait()
+        except TimeoutError:
+            message = f"{self._name} has had too few keyframes with timestamps for a playlist in {timeout_s:g} s"
+            raise HttpError(503, "no_keyframe", message) from None
+
+    def add_request(self, request: Request, answer: Answer) -> None:
+        if not self._try_request(request, answer):
+            target_duration_s = self.packager.target_duration_s if self.packager.is_playable else None
+            timeout_s = _BLOCKING_TARGET_COUNT * target_duration_s if target_duration_s else PLAYER_KEYFRAME_TIMEOUT_S
+            self._waiting_requests.append(_WaitingRequest(request, answer, time.monotonic() + timeout_s))
+
+    def check_deadlines(self, now_s: float) -> None:
+        if self.packager.failure is None:
+            self._live_time_s = now_s
+        if not self.packager.is_open:
+            self._open_stream()
+        if self._waiting_requests and self._waiting_requests[0].deadline_s <= now_s:
+            self._fail_requests(now_s, "has had no further part in time")
+        if not self.packager.is_startable:
+            self._changed.set()
+
+    def _open_stream(self) -> None:
+        packager, self.packager.is_open = self.packager, True
+        self._viewer = Viewer(packager, self.session_count, packager.find_last_sequence(), PLAYER_KEYFRAME_TIMEOUT_S)
+        self._feed.add_viewer(self._viewer)
+
+    def _answer_requests(self) -> None:
+        self._changed.set()
+        requests = self._waiting_requests
+        self._waiting_requests = [waiting for waiting in requests if not self._try_request(*waiting[:2])]
+
+    def _try_request(self, request: Request, answer: Answer) -> bool:
+        try:
+            content, failure = self.packager.find_content(request), self.packager.failure
+            if failure is not None:
+                is_stale = request.is_playlist and time.monotonic() > self._live_time_s + STALE_PLAYLIST_DURATION_S
+                if content is None or is_stale:
+                    raise HttpError(503, failure.reason, failure.message)
+        except (HttpError, InputError) as error:
+            answer(error)
+            return True
+        if content is not None:
+            answer(content)
+        return content is not None
+
+    def _fail_requests(self, now_s: float, cause: str) -> None:
+        reason = "no_publisher" if self._feed.is_publisher_absent else "unreachable"
+        requests, self._waiting_requests = self._waiting_requests, []
+        for waiting in requests:
+            if waiting.deadline_s <= now_s:
+                waiting.answer(HttpError(503, reason, f"{self._name} {cause}"))
+            else:
+                self._waiting_requests.append(waiting)

@@ -1,0 +1,224 @@
+"""The recent segments and parts of one channel, cut at the origin's stamps (sans-I/O).
+
+Invariants: segment indexes are consecutive, the first segment that was ever added begins with a keyframe, and a closed
+part never changes. From a loss until the next segment with a keyframe, parts are gaps, because they cannot be decoded.
+"""
+
+import math
+from collections import deque
+from dataclasses import dataclass, field
+from itertools import islice
+
+from relaytree.model.records import KEYFRAME_FLAG, RECORD_HEADER
+from relaytree.node.ingest.mpegts_keyframes import MAX_KEYFRAME_INTERVAL_S
+from relaytree.node.ingest.mpegts_packets import PACKET_SIZE, read_pid
+from relaytree.node.interface import RECORD_OFFSET, Buffer
+from relaytree.node.stamps import PART_TARGET_US, Stamp
+
+# In target durations: how much a playlist lists, and how much more stays available to players that have read it.
+LISTED_TARGET_COUNT, _UNLISTED_TARGET_COUNT = 4, 2
+MAX_WINDOW_BYTES = 128 << 20
+_MAX_PART_BYTES = MAX_WINDOW_BYTES // 4
+_MAX_SKIPPED_SEGMENT_COUNT = LISTED_TARGET_COUNT
+_MIN_DURATION_US = 1000
+
+
+@dataclass(slots=True, frozen=True)
+class Part:
+    duration_us: int
+    data: bytes | None  # None for a gap.
+
+
+@dataclass(slots=True, eq=False)
+class Segment:
+    index: int
+    discontinuity_index: int
+    is_discontinuity: bool
+    time_us: int
+    is_independent: bool = False  # It begins with a keyframe.
+    parts: list[Part] = field(default_factory=list)
+    duration_us: int = 0
+    size_bytes: int = 0
+
+    def add_part(self, duration_us: int, data: bytes | None) -> None:
+        self.parts.append(Part(duration_us := max(duration_us, _MIN_DURATION_US), data))
+        self.duration_us += duration_us
+        self.size_bytes += len(data or b"")
+
+    def add_gaps(self, end_time_us: int, part_count: int | None = None) -> None:
+        """Extend the segment to `end_time_us` with parts of equal duration."""
+        duration_us = end_time_us - self.time_us - self.duration_us
+        if part_count is None:
+            part_count = max(math.ceil(duration_us / PART_TARGET_US), not self.parts)
+        for _ in range(part_count):
+            self.add_part(duration_us // part_count, None)
+
+
+def _extract_tables(keyframe: Buffer) -> bytes:
+    """Return the PAT and the PMT with which `keyframe` begins."""
+    pids, end = {0}, 0
+    while end < len(keyframe) and len(pids := pids | {read_pid(bytes(keyframe[end : end + 3]))}) <= 2:
+        end += PACKET_SIZE
+    return bytes(keyframe[:end])
+
+
+class SegmentWindow:
+    """The last of `segments` is open, until `close`."""
+
+    def __init__(self, frame: Buffer, payload: Buffer, stamp: Stamp) -> None:
+        """Requires `can_start_window`."""
+        self.segments = deque[Segment]()
+        self.first_listed_index = stamp.segment_index
+        self.target_duration_s = stamp.target_duration_s
+        self.has_parts = True  # False once pictures have been too rare for the part target duration.
+        self.is_closed = False
+        self._tables = b""
+        self._chunks: list[Buffer] | None = None  # Of the open part; None if it is a gap.
+        self._open_size_bytes = 0
+        self._first_frame = self._last_frame = frame  # Of the open part.
+        self._start_segment(frame, payload, stamp)
+
+    @property
+    def position(self) -> tuple[int, int]:
+        """The segment index and the part index of the open part."""
+        segment = self.segments[-1]
+        return (segment.index + 1, 0) if self.is_closed else (segment.index, len(segment.parts))
+
+    def get_segment(self, index: int) -> Segment | None:
+        offset = index - self.segments[0].index
+        return self.segments[offset] if 0 <= offset < len(self.segments) else None
+
+    def list_segments(self) -> list[Segment]:
+        return list(islice(self.segments, self.first_listed_index - self.segments[0].index, None))
+
+    def count_complete_segments(self) -> int:
+        return self.position[0] - self.first_listed_index
+
+    def add_payload(self, frame: Buffer, payload: Buffer) -> None:
+        """Add a frame without a stamp."""
+        if self._chunks is not None:
+            self._chunks.append(payload)
+            self._last_frame = frame
+            self._open_size_bytes += len(payload)
+            if self._open_size_bytes > _MAX_PART_BYTES:
+                self.discard_open_part()
+
+    def copy_open_part(self) -> None:
+        """Call this if the open part may outlive the replay buffer, whose memory its frames refer to."""
+        if self._chunks is not None:
+            self._chunks = [bytes(chunk) for chunk in self._chunks]
+            self._first_frame, self._last_frame = bytes(self._first_frame), bytes(self._last_frame)
+
+    def discard_open_part(self) -> None:
+        self._chunks, self._first_frame, self._last_frame = None, b"", b""
+
+    def can_continue(self, stamp: Stamp) -> bool:
+        """Return whether a playlist can list the part of `stamp` after the present ones."""
+        segment = self.segments[-1]
+        skipped_count = stamp.segment_index - segment.index - 1
+        discontinuity_count = stamp.discontinuity_index - segment.discontinuity_index
+        is_later = (stamp.segment_index, stamp.part_index) > self.position
+        is_near = skipped_count <= _MAX_SKIPPED_SEGMENT_COUNT and 0 <= discontinuity_count <= min(skipped_count + 1, 1)
+        return is_later and is_near and not self.is_closed
+
+    def add_stamped_frame(self, frame: Buffer, payload: Buffer, stamp: Stamp) -> None:
+        """Close the open part, and begin that of `stamp`. Requires `can_continue`."""
+        segment, (segment_index, part_index) = self.segments[-1], self.position
+        is_next = (stamp.segment_index, stamp.part_index) in ((segment_index, part_index + 1), (segment_index + 1, 0))
+        is_continuous = stamp.discontinuity_index == segment.discontinuity_index
+        was_decodable = self._chunks is not None
+        duration_us = stamp.time_us - segment.time_us - segment.duration_us
+        if was_decodable and is_next and is_continuous and duration_us <= 1e6 * MAX_KEYFRAME_INTERVAL_S:
+            self._close_part(duration_us)
+        elif was_decodable:
+            self._close_part(self._estimate_open_duration_us())
+        if stamp.segment_index > segment_index:
+            self._add_missing_segments(stamp, is_continuous)
+        if not stamp.part_index:
+            self._start_segment(frame, payload, stamp, was_decodable and is_next)
+        elif was_decodable and is_next:
+            self._start_part(frame, [payload])
+        else:
+            self.segments[-1].add_gaps(stamp.time_us, stamp.part_index - len(self.segments[-1].parts))
+        if stamp.segment_index > segment_index:
+            self._remove_old_segments()
+
+    def close(self) -> None:
+        """End the last segment, because the next numbers do not continue it."""
+        if self._chunks is not None:
+            self._close_part(self._estimate_open_duration_us())
+        self.is_closed = True
+        if not self.segments[-1].parts and len(self.segments) > 1:
+            self.segments.pop()
+
+    def _estimate_open_duration_us(self) -> int:
+        """No stamp gives the end of the last part before a discontinuity. Every edge derives it from the same times."""
+        first_us, last_us = (
+            RECORD_HEADER.unpack_from(frame, RECORD_OFFSET)[4] for frame in (self._first_frame, self._last_frame)
+        )
+        return min(max(int(last_us - first_us), PART_TARGET_US // 10), PART_TARGET_US)
+
+    def _close_part(self, duration_us: int) -> None:
+        assert self._chunks is not None
+        segment = self.segments[-1]
+        segment.add_part(duration_us, b"".join(self._chunks))
+        self.discard_open_part()
+        self.has_parts &= duration_us <= 2 * PART_TARGET_US
+        self.target_duration_s = max(self.target_duration_s, round(segment.duration_us / 1e6))
+
+    def _add_missing_segments(self, stamp: Stamp, is_continuous: bool) -> None:
+        """Fill the time until the segment of `stamp` with gaps, and add that segment if its first part is missing."""
+        segment, target_us = self.segments[-1], 10**6 * self.target_duration_s
+        end_time_us = stamp.time_us - stamp.part_index * PART_TARGET_US
+        for remaining_count in range(stamp.segment_index - segment.index, 0, -1):
+            if is_continuous or not segment.parts:
+                duration_us = min((end_time_us - segment.time_us) // remaining_count, target_us)
+                if duration_us - segment.duration_us > PART_TARGET_US // 10 or not segment.parts:
+                    segment.add_gaps(segment.time_us + duration_us)
+            if remaining_count == 1 and not stamp.part_index:
+                return
+            # The discontinuity lies in the missing segments, unless the segment of `stamp` begins with it.
+            index = segment.discontinuity_index if stamp.is_discontinuity else stamp.discontinuity_index
+            time_us = segment.time_us + segment.duration_us
+            time_us = max(time_us, end_time_us) if remaining_count == 1 else time_us
+            segment = Segment(segment.index + 1, index, index != segment.discontinuity_index, time_us)
+            self.segments.append(segment)
+
+    def _start_segment(self, frame: Buffer, payload: Buffer, stamp: Stamp, is_decodable: bool = False) -> None:
+        is_keyframe = bool(frame[RECORD_OFFSET + 1] & KEYFRAME_FLAG)
+        is_discontinuity = stamp.is_discontinuity
+        if self.segments:
+            is_discontinuity = stamp.discontinuity_index != self.segments[-1].discontinuity_index
+        fields = stamp.segment_index, stamp.discontinuity_index, is_discontinuity, stamp.time_us, is_keyframe
+        self.segments.append(Segment(*fields))
+        if is_keyframe:
+            self._tables = _extract_tables(payload)
+            self._start_part(frame, [payload])
+        elif is_decodable:
+            self._start_part(frame, [self._tables, payload])
+
+    def _start_part(self, frame: Buffer, chunks: list[Buffer]) -> None:
+        self._chunks, self._open_size_bytes = chunks, 0
+        self._first_frame = self._last_frame = frame
+
+    def _remove_old_segments(self) -> None:
+        """A playlist begins at a keyframe, unless keyframes are too rare."""
+        target_us, duration_us, size_bytes = 10**6 * self.target_duration_s, 0, 0
+        listed_us, is_listed, kept_count = LISTED_TARGET_COUNT * target_us, True, 0
+        for segment in reversed(self.segments):
+            if (size_bytes := size_bytes + segment.size_bytes) > MAX_WINDOW_BYTES and kept_count > 1:
+                break
+            if not is_listed and duration_us >= listed_us + _UNLISTED_TARGET_COUNT * target_us:
+                break
+            duration_us, kept_count = duration_us + segment.duration_us, kept_count + 1
+            min_duration_us = listed_us + (0 if segment.is_independent else 1e6 * MAX_KEYFRAME_INTERVAL_S)
+            if is_listed and (duration_us >= min_duration_us or segment.index <= self.first_listed_index):
+                is_listed, listed_us = False, duration_us
+                self.first_listed_index = max(self.first_listed_index, segment.index)
+        while len(self.segments) > kept_count:
+            self.segments.popleft()
+        self.first_listed_index = max(self.first_listed_index, self.segments[0].index)
+
+
+def can_start_window(frame: Buffer, stamp: Stamp) -> bool:
+    return not stamp.part_index and bool(frame[RECORD_OFFSET + 1] & KEYFRAME_FLAG)

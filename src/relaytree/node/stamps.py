@@ -1,0 +1,69 @@
+"""The HLS numbers that an origin appends to the first frame of each part, so that every edge cuts alike.
+
+A *stamped* frame has the record kind `STAMPED_KIND`. Its payload ends with the stamp in MessagePack, and that stamp's
+size in two bytes. Relays treat it like any frame. Viewers of records or MPEG-TS get it without the stamp.
+"""
+
+import msgspec
+
+from relaytree.model.records import RECORD_HEADER, RecordKind
+from relaytree.node.interface import RECORD_OFFSET, Buffer
+
+STAMPED_KIND = 0x80
+STAMPED_FLAG = STAMPED_KIND << 8  # In the `flags` of `DataPlane.publish_frame`.
+# A segment of 2 s has five parts at 25, 29.97, 30, 50, 59.94 and 60 frames/s.
+PART_TARGET_US = 410_000
+MIN_SEGMENT_COUNT = 3  # Chromium's player rejects a shorter live playlist.
+PAYLOAD_OFFSET = RECORD_OFFSET + RECORD_HEADER.size
+_SIZE_BYTES = 2
+
+
+class Rendition(msgspec.Struct, frozen=True, array_like=True, gc=False):
+    """The attributes of a variant stream. Those that are unknown or do not apply are empty or 0."""
+
+    channel: int
+    codecs: str
+    width: int
+    height: int
+    peak_kbps: int
+    mean_kbps: int
+
+
+class Stamp(msgspec.Struct, frozen=True, array_like=True, omit_defaults=True):
+    segment_index: int
+    part_index: int
+    discontinuity_index: int
+    time_us: int  # A Unix time that advances with the media, within one `discontinuity_index`.
+    # The remaining fields are set only in the first part of a segment.
+    target_duration_s: int = 0
+    is_discontinuity: bool = False  # It is the channel's first segment with its `discontinuity_index`.
+    renditions: tuple[Rendition, ...] = ()  # Of the channel's program, with the channel itself.
+
+
+_decoder = msgspec.msgpack.Decoder(Stamp)
+
+
+def encode_stamp(stamp: Stamp) -> bytes:
+    """Return the suffix of the payload."""
+    data = msgspec.msgpack.encode(stamp if not stamp.part_index else msgspec.structs.astuple(stamp)[:4])
+    return data + len(data).to_bytes(_SIZE_BYTES)
+
+
+def _find_payload_end(frame: Buffer) -> int:
+    return len(frame) - _SIZE_BYTES - int.from_bytes(frame[-_SIZE_BYTES:])
+
+
+def split_frame(frame: Buffer) -> tuple[Buffer, Stamp | None]:
+    """Return the publisher's payload, and the stamp."""
+    if not frame[RECORD_OFFSET]:
+        return frame[PAYLOAD_OFFSET:], None
+    end = _find_payload_end(frame)
+    return frame[PAYLOAD_OFFSET:end], _decoder.decode(frame[end:-_SIZE_BYTES])
+
+
+def remove_stamp(frame: Buffer) -> bytes:
+    """Return the frame as the publisher sent it. Requires that `frame[RECORD_OFFSET]` is not 0."""
+    view, end = memoryview(frame), _find_payload_end(frame)
+    _, flags, _, sequence, origin_time_us = RECORD_HEADER.unpack_from(view, RECORD_OFFSET)
+    header = RECORD_HEADER.pack(RecordKind.FRAME, flags, end - PAYLOAD_OFFSET, sequence, origin_time_us)
+    return b"".join((view[:RECORD_OFFSET], header, view[PAYLOAD_OFFSET:end]))
