@@ -7,8 +7,10 @@ independently of the steps. benchmarks/control_plane.py measures the same with r
 
 import cProfile
 import pickle
+import pstats
 import time
 from collections import defaultdict
+from contextlib import nullcontext
 from enum import StrEnum
 from pathlib import Path
 from unittest.mock import patch
@@ -18,7 +20,7 @@ import typer
 
 from benchmarks.report_storm import STORM_REPORT_INTERVAL_S, ReportStorm
 from relaytree.controller.planner import worker
-from relaytree.controller.report_table import ReportTable
+from relaytree.controller.planner.report_queue import ReportBatch, ReportQueue
 from relaytree.controller.timing import BATCH_DELAY_S
 from relaytree.model.control_messages import REPORT_INTERVAL_S, SequencedReport
 from relaytree.model.node_plan import Link
@@ -63,7 +65,8 @@ class Nodes:
         self._phases_s = np.random.default_rng(1).uniform(0, REPORT_INTERVAL_S, len(scenario.topology.nodes))
         self._viewer_counts: dict[int, dict[int, int]] = defaultdict(dict)  # Unreported, by node.
         self._blocked_channels: dict[int, list[int]] = defaultdict(list)
-        self._time_s = -REPORT_INTERVAL_S
+        self._is_origin = [node.role == "origin" for node in scenario.topology.nodes]
+        self._queue, self._time_s = ReportQueue(), -REPORT_INTERVAL_S
 
     def add_blocked_join(self, edge: int, channel: int) -> None:
         self._viewer_counts[edge][channel] = 1
@@ -74,7 +77,7 @@ class Nodes:
             self._viewer_counts[node] |= storm.end_reconnects()
         self.storms = {}
 
-    def take_reports(self, now_s: float, epoch: int) -> list[SequencedReport]:
+    def take_reports(self, now_s: float, epoch: int) -> ReportBatch:
         rows = self._rows[slice(*self._times_s.searchsorted([self._time_s, now_s], "right"))]
         for _, channel, edge, viewer_count in rows.tolist():
             self._viewer_counts[edge][channel] = viewer_count
@@ -82,15 +85,15 @@ class Nodes:
                 self._blocked_channels[edge].append(channel)
         interval_s = STORM_REPORT_INTERVAL_S if self.storms else REPORT_INTERVAL_S
         is_due = (now_s - self._phases_s) // interval_s > (self._time_s - self._phases_s) // interval_s
-        self._time_s, table = now_s, ReportTable()
+        self._time_s = now_s
         for node in {*np.flatnonzero(is_due).tolist(), *self._blocked_channels}:
             state = NodeReport(node, 1, epoch, viewer_counts=self._viewer_counts.pop(node, {}))
             state.blocked_channels = self._blocked_channels.pop(node, [])
             if node in self.storms:
                 self.storms[node].complete_report(state)
             pairs, state.viewer_counts = np.array(list(state.viewer_counts.items()), "<u4"), {}
-            table.add_report(SequencedReport(1, 0, state, pairs.tobytes()))
-        return table.take_reports()
+            self._queue.add_report(SequencedReport(1, 0, state, pairs.tobytes()), None, self._is_origin[node])
+        return self._queue.take_batch(now_s)
 
 
 def create_storms(state: worker.WorkerState, demand: np.ndarray) -> dict[int, ReportStorm]:
@@ -126,7 +129,7 @@ def main(
     save_s: float = 0.01,
     seed: int = 1,
     profile_path: Path | None = None,
-    slow_step_s: float = typer.Option(np.inf, help="Print each step that takes longer."),
+    slow_step_s: float | None = typer.Option(None, help="Print the steps that take longer, and profile only those."),
 ) -> None:
     scenario, rng, clock, state = (
         load_scenario(scenario_name),
@@ -134,7 +137,7 @@ def main(
         Clock(),
         worker.WorkerState(),
     )
-    demand, profile = scenario.get_demand_at(start_s), cProfile.Profile()
+    demand, profile_statistics = scenario.get_demand_at(start_s), pstats.Stats()
     rows = scenario.demand[scenario.demand["time_s"] > start_s]
     rows["time_s"] -= start_s
     if load is Load.COLD:
@@ -143,7 +146,7 @@ def main(
     nodes, joins = Nodes(scenario, rows, load is Load.COLD), draw_blocked_joins(scenario, duration_s, rng)
     state.initialize(PlannerSettings())
     state.create_first_plan(scenario.topology)
-    state.start_engine([])
+    state.start_engine()
     if load is not Load.COLD:
         state.engine.update_demand(demand["channel"], demand["edge"], demand["viewers"])
     patch.object(worker, "time", clock).start()
@@ -167,14 +170,16 @@ def main(
             nodes.storms = nodes.end_storms() or (create_storms(state, demand) if now_s < STORM_END_S else {})
         inputs.reports = nodes.take_reports(now_s, state.plan.epoch)
         request, clock.step_start_s = pickle.dumps(inputs), time.perf_counter()
-        run_step = (lambda *arguments: profile.runcall(state.run_step, *arguments)) if profile_path else state.run_step
-        entry, delay_s, _ = run_step(pickle.loads(request))
+        with cProfile.Profile() if profile_path else nullcontext() as profile:
+            entry, delay_s, _ = state.run_step(pickle.loads(request))
         clock.now_s, clock.step_start_s = clock.monotonic(), None
+        if profile_path and clock.now_s - now_s > (slow_step_s or 0):
+            profile_statistics.add(profile)
         statistics = decode_delta(entry).statistics if entry else {"causes": ()}
         kind = next((cause for cause in ("availability", "interval") if cause in statistics["causes"]), "other")
         times_s[f"step with an epoch: {kind}" if entry else "step without an epoch"].append(clock.now_s - now_s)
         busy_s += clock.now_s - now_s
-        if clock.now_s - now_s > slow_step_s:
+        if slow_step_s and clock.now_s - now_s > slow_step_s:
             print(f"{now_s:.2f} s: {clock.now_s - now_s:.3f} s, {len(entry or b''):,} bytes, {statistics}")
         if entry is None:
             clock.now_s += min(delay_s, BATCH_DELAY_S)
@@ -194,7 +199,7 @@ def main(
     print(f"bill: first {bills[0]:,.0f}, highest {max(bills):,.0f}, last {bills[-1]:,.0f}")
     print(f"at most {max_refusal_count:,} refusals" + f"; all pairs served at {served_s:.1f} s" * (load is Load.COLD))
     if profile_path:
-        profile.dump_stats(profile_path)
+        profile_statistics.dump_stats(profile_path)
 
 
 if __name__ == "__main__":

@@ -7,6 +7,7 @@ from array import array
 import psutil
 import pytest
 
+from relaytree.controller.planner.report_queue import ReportQueue
 from relaytree.controller.planner.worker import PlanningInputs, WorkerState
 from relaytree.controller.planner.worker_process import WorkerError, start_worker
 from relaytree.model.control_messages import SequencedReport
@@ -41,10 +42,12 @@ def test_planner_process_loads_no_numba():
 def test_blocked_join_in_the_report_of_its_demand_is_planned_at_once():
     state = WorkerState()
     state.create_first_plan(create_topology())
-    state.start_engine([])
+    state.start_engine()
     assert state.run_step(PlanningInputs()).entry is not None
     report = NodeReport(node=1, incarnation=1, epoch=1, blocked_channels=[2])
-    inputs = PlanningInputs([SequencedReport(1, 2, report, array("I", [2, 10]).tobytes())], is_epoch_required=True)
+    queue = ReportQueue()
+    queue.add_report(SequencedReport(1, 2, report, array("I", [2, 10]).tobytes()), None, is_origin=False)
+    inputs = PlanningInputs(queue.take_batch(), is_epoch_required=True)
     assert "blocked" in decode_delta(state.run_step(inputs).entry).statistics["causes"]
 
 
@@ -76,7 +79,7 @@ async def test_busy_worker_ends_when_its_parent_is_killed(pytestconfig):
 def test_event_is_reserved_by_the_current_wall_clock_after_any_step(step_s, monkeypatch):
     state, start_time_s = WorkerState(), time.time()
     state.create_first_plan(create_topology())
-    state.start_engine([])
+    state.start_engine()
     event = AudienceEvent("final", 2, (1,), 1000, start_time_s, start_time_s + 7200)
     state.engine.set_directives(Directives(events=(event,)))
     for offset_s in (0, step_s, 0):
@@ -104,7 +107,7 @@ async def test_blocked_worker_is_killed_but_a_busy_or_idle_one_is_not():
 def test_running_engine_saves_credentials_of_a_lost_epoch_again():
     state, credentials = WorkerState(), (Credential("admin", "hash", version=7),)
     state.create_first_plan(create_topology())
-    state.start_engine([])
+    state.start_engine()
     state.run_step(PlanningInputs())
     entry = state.run_step(PlanningInputs(credentials=credentials)).entry
     assert decode_delta(entry).directives.credentials == credentials

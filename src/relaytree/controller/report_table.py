@@ -1,6 +1,6 @@
 """Validation, deduplication and merging of node reports."""
 
-from collections.abc import Callable, Collection
+from collections.abc import Collection
 from typing import NamedTuple
 
 import msgspec
@@ -27,17 +27,6 @@ class DemandRows(NamedTuple):
     channels: NDArray[np.int32]
     edges: NDArray[np.int32]
     viewer_counts: NDArray[np.int32]
-
-
-class ReportList(list[SequencedReport]):
-    """It is pickled as MessagePack, which is ten times faster. `pickle` holds the interpreter's lock throughout."""
-
-    def __reduce__(self) -> tuple[Callable[[bytes], list[SequencedReport]], tuple[bytes]]:
-        return _decode_reports, (msgspec.msgpack.encode(self),)
-
-
-def _decode_reports(data: bytes) -> list[SequencedReport]:
-    return msgspec.msgpack.decode(data, type=list[SequencedReport])
 
 
 class ReportTable:
@@ -69,9 +58,9 @@ class ReportTable:
             report = SequencedReport(report.start_epoch, report.sequence, state, counts)
         self.reports[report.state.node] = report
 
-    def take_reports(self) -> ReportList:
+    def take_reports(self) -> list[SequencedReport]:
         reports, self.reports = self.reports, {}
-        return ReportList(reports.values())
+        return list(reports.values())
 
 
 def collect_demand(reports: Collection[SequencedReport]) -> DemandRows:

@@ -93,6 +93,7 @@ class PlanningEngine:
         self._migration: CapacityMigration | None = None  # While it runs, the planner has the old capacities.
         self._may_migrate = True  # The planner's first step has not yet shown whether the saved routes fit.
         self.withheld_refusals = saved_plan.refusals[:0]  # Those that `plan` omits while channels move.
+        self._reviewed_refusals: Table | None = None
         self._unix_time_offset_s = 0.0
         self._acknowledgements = Acknowledgements()
         self._recent_links = deque[Table](maxlen=_RECENT_EPOCH_COUNT)  # `Plan.links`, the latest epoch's first.
@@ -164,6 +165,16 @@ class PlanningEngine:
             descriptors = {key: value for key, value in report.descriptors.items() if key in own_channels}
             self._planner.descriptors.conforming_channels -= own_channels
             self.set_descriptors(descriptors, list(own_channels.intersection(report.conforming_channels)))
+
+    def handle_acknowledgements(self, rows: NDArray[np.int64]) -> None:
+        """Record (node, epoch, steered percent) rows: reports that, like each edge's previous one, say nothing else."""
+        nodes, epochs, percents = rows[(rows[:, 0] >= 0) & (rows[:, 0] < len(self._planner.network.state.nodes))].T
+        self._planner.demand.viewer_edges.set_steered_share(nodes, percents / 100)
+        epochs_by_node = dict(zip(nodes.tolist(), epochs.tolist(), strict=True))
+        self._reported_routes.record_epochs(epochs_by_node)
+        if not epochs_by_node.items() <= self._acknowledgements.epochs.items():
+            self._acknowledgements.epochs |= epochs_by_node
+            self._note_acknowledgement()
 
     def update_demand(self, channels: NDArray[Any], edges: NDArray[Any], viewer_counts: NDArray[Any]) -> None:
         """Set the viewer count of each (channel, edge) pair; the last row of a pair wins."""
@@ -296,8 +307,7 @@ class PlanningEngine:
         self._failover.keep_active_origins(self._planner.network.topology, topology)
         steered_shares = self._planner.demand.viewer_edges.steered_shares
         self._planner = self._create_planner(topology)
-        for edge, share in enumerate(steered_shares.tolist()):
-            self._planner.demand.viewer_edges.set_steered_share(edge, share)
+        self._planner.demand.viewer_edges.set_steered_share(np.arange(len(steered_shares)), steered_shares)
         self._planner.demand.set_viewer_counts(channels, edges, viewer_counts[channels, edges])
         self._invalidate_availability()
         self._schedule.cancel_job()
@@ -369,6 +379,7 @@ class PlanningEngine:
             self._schedule.start_job(self._iterate_full_plan(), Cause.INTERVAL)
         if not (causes := self._schedule.run_next_step(self._list_timers(), now_s)):
             return None
+        self._reviewed_refusals = None
         if self.plan.epoch == 0:
             causes.add(Cause.INTERVAL)
         is_full = Cause.INTERVAL in causes
@@ -484,7 +495,7 @@ class PlanningEngine:
         yield planner.disconnected_pairs.get_deadline_s(), Cause.RELEASE
         yield planner.evacuation.get_deadline_s(), evacuation_cause
         transfer = planner.evacuation.transfer
-        if transfer is not None and transfer.is_complete(self._moves, self._temporary_rates.list_live_requests()):
+        if transfer is not None and transfer.is_complete(self._moves, self._temporary_rates.live_requests):
             yield -math.inf, evacuation_cause
         yield self._relief.get_deadline_s(), Cause.BLOCKED
         yield self._unadmitted_pairs.get_deadline_s(), Cause.BLOCKED
@@ -521,8 +532,10 @@ class PlanningEngine:
 
     def _review_refusals(self) -> None:
         """A refusal for capacity binds its edge, so a viewer waits for the epoch that withdraws it."""
-        if (self.plan.refusals["resource"] >= Resource.TRUNK).any():
-            self._schedule.add_cause(Cause.RATE)
+        if self._reviewed_refusals is not self.plan.refusals:  # The cause stays pending until the next planning run.
+            self._reviewed_refusals = self.plan.refusals
+            if (self.plan.refusals["resource"] >= Resource.TRUNK).any():
+                self._schedule.add_cause(Cause.RATE)
 
     def _note_acknowledgement(self) -> None:
         self._moves.note_report()
@@ -549,7 +562,7 @@ class PlanningEngine:
         self._update_events(now_s)
         has_released_overlaps = self._moves.release_overlaps(planner.network, now_s)
         planner.pin_relays(self._find_unreported_nodes())
-        planner.floors.set_reported_floors(self._floor_kbps, self._temporary_rates.list_live_requests())
+        planner.floors.set_reported_floors(self._floor_kbps, self._temporary_rates.live_requests)
         if self.plan.epoch == 0:
             planner.descriptors.adopt_pending()
         self._update_availability(now_s)
@@ -584,7 +597,7 @@ class PlanningEngine:
         is_edge = self._planner.network.state.nodes["is_edge"]
         nodes = self._draining_nodes | self._retiring_edges | self._directives.drained_nodes
         edges = {node for node in nodes if node < len(is_edge) and is_edge[node]}
-        return self._planner.evacuation.move_channels(edges, self._moves, self._temporary_rates.list_live_requests())
+        return self._planner.evacuation.move_channels(edges, self._moves, self._temporary_rates.live_requests)
 
     def _is_evacuation_urgent(self) -> bool:
         """Return whether a stopping process, or the frames of a transfer, wait for the next epoch."""

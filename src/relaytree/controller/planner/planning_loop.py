@@ -9,10 +9,11 @@ from typing import Protocol, TypeVar
 import msgspec
 import structlog
 
+from relaytree.controller.planner.report_queue import ReportQueue
 from relaytree.controller.planner.saved_epochs import SavedEpochs
 from relaytree.controller.planner.worker import PlanningInputs, WorkerState
 from relaytree.controller.planner.worker_process import WorkerError, WorkerProcess, start_worker
-from relaytree.controller.report_table import ReportList, ReportTable, remove_stale_publishers, restrict_report
+from relaytree.controller.report_table import ReportTable, remove_stale_publishers, restrict_report
 from relaytree.controller.timing import (
     BATCH_DELAY_S,
     TICK_INTERVAL_S,
@@ -67,7 +68,7 @@ class PlanningLoop:
         self._leadership_count = 0  # Distinguishes consecutive periods of leadership.
         self._is_engine_running = False
         self._stopped_engine_count = 0
-        self._new_reports = ReportTable()
+        self._new_reports = ReportQueue()
         self.partitioned_nodes: frozenset[int] = frozenset()  # Empty on a follower.
         self._crashed_nodes: frozenset[int] = frozenset()
         self.switchover_trunks: frozenset[tuple[int, int]] = frozenset()  # Empty without a running engine.
@@ -105,14 +106,18 @@ class PlanningLoop:
                 self._store_report(new_report)
 
     def _store_report(self, report: SequencedReport) -> None:
+        self._queue_report(report, self.reports.reports.get(report.state.node))
         self.reports.add_report(report)
-        self._new_reports.add_report(report)
         if self._is_engine_running:
             self._has_input.set()
 
+    def _queue_report(self, report: SequencedReport, previous: SequencedReport | None) -> None:
+        node, nodes = report.state.node, self._get_topology().nodes
+        self._new_reports.add_report(report, previous, is_origin=node >= len(nodes) or nodes[node].role == "origin")
+
     def handle_skip(self) -> None:
         """Take the reports again, because those that preceded the skip may have indexes of a lost topology."""
-        self._new_reports = ReportTable()
+        self._new_reports = ReportQueue()
         for report in self.reports.take_reports():
             self.add_report(report)
 
@@ -270,7 +275,7 @@ class PlanningLoop:
             if has_engine:
                 rebuild_time_s = time.monotonic() + FOLLOWER_REBUILD_DELAY_S
             if entries := await self._saved.get_entries_after(worker_epoch):
-                reports = self._new_reports.take_reports() if has_engine else []
+                reports = self._new_reports.take_batch(time.monotonic()) if has_engine else None
                 has_engine = await worker.call(WorkerState.apply_entries, [entry.data for entry in entries], reports)
                 worker_epoch = entries[-1].epoch
             elif self._may_start_engine and not self._is_saving_direct_epoch and worker_epoch == self._saved.epoch:
@@ -279,14 +284,17 @@ class PlanningLoop:
                 worker_epoch, has_engine = 0, False  # The worker's plan may be unsaved, so a snapshot replaces it.
             elif not (has_engine or self.is_leader) and time.monotonic() >= rebuild_time_s and self._has_all_reports():
                 await self._start_engine(worker)
-                has_engine = await worker.call(WorkerState.apply_entries, [], [])
+                has_engine = await worker.call(WorkerState.apply_entries, [])
                 rebuild_time_s = time.monotonic() + FOLLOWER_REBUILD_DELAY_S
             else:
                 await self._wait_for_input(FOLLOWER_REBUILD_DELAY_S)
         raise worker.create_error(f"with status {worker.process.returncode}")
 
+    def _get_topology(self) -> Topology:
+        return self._initial_topology if self._saved.plan is None else self._saved.plan.topology
+
     def _compute_cpu_limit_s(self) -> float:
-        topology = self._initial_topology if self._saved.plan is None else self._saved.plan.topology
+        topology = self._get_topology()
         limit_s = WORKER_CPU_LIMIT_S + WORKER_CPU_LIMIT_PER_ROUTE_S * len(topology.channels) * len(topology.nodes)
         return limit_s * 2.0**self._cpu_limit_count
 
@@ -298,8 +306,10 @@ class PlanningLoop:
         )
 
     async def _start_engine(self, worker: WorkerProcess) -> None:
-        self._new_reports = ReportTable()
-        await worker.call(WorkerState.start_engine, ReportList(self.reports.reports.values()))
+        self._new_reports = ReportQueue()
+        for report in self.reports.reports.values():
+            self._queue_report(report, None)
+        await worker.call(WorkerState.start_engine, self._new_reports.take_batch())
 
     async def _plan_epochs(self, worker: WorkerProcess, log: EpochLog, has_engine: bool) -> None:
         leadership_count, epoch = self._leadership_count, self._saved.epoch
@@ -315,7 +325,7 @@ class PlanningLoop:
                 self._has_input.clear()
                 lost, sent_lost = None if self._lost == sent_lost else self._lost, self._lost
                 inputs = PlanningInputs(
-                    self._new_reports.take_reports(),
+                    self._new_reports.take_batch(time.monotonic()),
                     lost,
                     self._origin_incarnations,
                     bool(self._epoch_requests),
@@ -331,7 +341,8 @@ class PlanningLoop:
                 entry, delay_s, self.switchover_trunks = await worker.call(WorkerState.run_step, inputs)
                 self.planning_time_s += time.monotonic() - start_time_s
                 if entry is None:
-                    await self._wait_for_input(delay_s)
+                    has_backlog = self._new_reports.has_waiting_reports
+                    await self._wait_for_input(min(delay_s, TICK_INTERVAL_S) if has_backlog else delay_s)
                 elif leadership_count == self._leadership_count and await log.propose(epoch + 1, entry) is not None:
                     epoch += 1
                     _resolve_requests(included_requests, epoch)

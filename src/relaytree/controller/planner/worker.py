@@ -21,14 +21,14 @@ import msgspec
 import numpy as np
 
 from relaytree.controller.lifecycle import reduce_garbage_collection
-from relaytree.controller.report_table import collect_demand
-from relaytree.model.control_messages import SequencedReport
+from relaytree.controller.planner.report_queue import ReportBatch
 from relaytree.model.credentials import Credential
 from relaytree.model.directives import Directives
 from relaytree.model.errors import InputError
 from relaytree.model.origin_assignment import SuccessorStatus
 from relaytree.model.plan import Plan, create_empty_plan
 from relaytree.model.plan_delta import apply_delta, compute_delta, decode_delta, encode_delta
+from relaytree.model.reports import NodeReport
 from relaytree.model.topology import Topology
 from relaytree.planning.result import DrainProgress
 from relaytree.planning.settings import PlannerSettings
@@ -37,12 +37,14 @@ from relaytree.runtime.process_control import ignore_group_signals, set_parent_d
 if TYPE_CHECKING:
     from relaytree.planning.engine import PlanningEngine
 
+_report_decoder = msgspec.msgpack.Decoder(NodeReport)
+
 
 @dataclass
 class PlanningInputs:
     """What changed since the previous step."""
 
-    reports: list[SequencedReport] = field(default_factory=list)
+    reports: ReportBatch | None = None
     lost: tuple[frozenset[int], frozenset[tuple[int, int]]] | None = None
     origin_incarnations: dict[int, int] = field(default_factory=dict)
     is_epoch_required: bool = False
@@ -77,7 +79,7 @@ class WorkerState:
         compile_kernels()
         reduce_garbage_collection()
 
-    def apply_entries(self, entries: list[bytes], reports: list[SequencedReport]) -> bool:
+    def apply_entries(self, entries: list[bytes], reports: ReportBatch | None = None) -> bool:
         """Advance `plan`, and with it a follower's engine. Returns whether there is an engine for the new plan."""
         deltas = list(map(decode_delta, entries))
         for delta in deltas:
@@ -92,14 +94,12 @@ class WorkerState:
     def create_first_plan(self, topology: Topology) -> None:
         self.plan = create_empty_plan(topology)
 
-    def start_engine(self, reports: list[SequencedReport]) -> None:
+    def start_engine(self, reports: ReportBatch | None = None) -> None:
         """Continue from `plan`, with the latest snapshot of each node."""
         from relaytree.planning.engine import PlanningEngine
 
         assert self.plan is not None
         self.engine = PlanningEngine(self.plan, self.settings)
-        for report in reports:
-            report.state.is_snapshot = False  # A new engine has no demand to clear.
         self._feed_reports(self.engine, reports)
 
     def stop_engine(self) -> None:
@@ -145,16 +145,15 @@ class WorkerState:
         return StepResult(entry, max(0.0, engine.get_deadline_s() - time.monotonic()), engine.find_switchover_trunks())
 
     @staticmethod
-    def _feed_reports(engine: "PlanningEngine", reports: list[SequencedReport]) -> None:
+    def _feed_reports(engine: "PlanningEngine", reports: ReportBatch | None) -> None:
         """Demand goes first, because the engine judges a blocked channel by it."""
-        demand = collect_demand([report for report in reports if not report.state.is_snapshot])
-        if len(demand.channels):
-            engine.update_demand(*demand)
-        for report in reports:
-            if report.state.is_snapshot:
-                words = memoryview(report.viewer_counts).cast("I")
-                report.state.viewer_counts = dict(zip(words[::2], words[1::2], strict=True))
-            engine.handle_report(report.state)
+        if reports is None:
+            return
+        if len(reports.demand.channels):
+            engine.update_demand(*reports.demand)
+        engine.handle_acknowledgements(reports.acknowledgements)
+        for report in map(_report_decoder.decode, reports.encoded_reports):
+            engine.handle_report(report)
 
 
 def serve_calls(connection: Connection) -> None:

@@ -1,11 +1,13 @@
 """Grants the nodes' requests for temporary rate. See journal/backlog-rate.md.
 
-Running streams get what they request, and `link_rates` limits that to the free capacity. Replays have a budget.
+Running streams have one budget, which only a lasting overload exhausts, and the replays for viewers have another.
+`link_rates` limits the grants to the free capacity.
 """
 
 import numpy as np
 from numpy.typing import NDArray
 
+from relaytree.model.plan import sort_distinct
 from relaytree.model.rate_requests import Purpose, RateRequest
 from relaytree.planning.tables.network import Network
 from relaytree.planning.tables.state import NO_LINK
@@ -14,12 +16,16 @@ from relaytree.planning.tables.state import NO_LINK
 VIEWER_SHARE = 0.04  # On average, for resumes and keyframe starts together.
 # Viewers may be ahead of their share by this many seconds of the standing bill. After a heal many resume at once.
 _MAX_DEBTS_S = {Purpose.RESUME: 2.0, Purpose.KEYFRAME: 0.2}
+# The same for running streams. All publishers can stall at once, but more rate does not end an overload.
+STREAM_SHARE, _MAX_STREAM_DEBT_S = 0.25, 1.0
+_MIN_STREAM_BRANCH_COUNT = 2000  # Replaces `_MIN_BRANCH_COUNT` for them.
 # About the time from a grant to the release of its reservation.
 _GRANT_DURATION_S = 1.0
 # A cluster with few channels may exceed the share, or it could not replay even one: its budget is that of a standing
 # bill of this many times its most expensive requested branch.
 _MIN_BRANCH_COUNT = 20
 # The columns of limits and rates are the purposes, and then the speculative request.
+_PURPOSES = tuple(Purpose)
 _SPECULATIVE_COLUMN = len(Purpose)
 _VIEWER_COLUMNS = slice(Purpose.RESUME, _SPECULATIVE_COLUMN)
 _STREAM_COLUMNS = [Purpose.LIVE, _SPECULATIVE_COLUMN]
@@ -31,8 +37,11 @@ class TemporaryRates:
     def __init__(self) -> None:
         self._requests: dict[int, dict[int, RateRequest]] = {}  # By source, then by target.
         self._speculative_kbps: dict[int, dict[int, int]] = {}  # By source, then by target.
-        self._viewer_kbps: dict[tuple[int, int], float] = {}  # Granted for viewers, and not yet released.
-        self._viewer_share = self._debt_s = 0.0
+        self.live_requests: dict[int, dict[int, int]] = {}  # The limits of `Purpose.LIVE` in `_requests`.
+        self._rows: dict[int, NDArray[np.int64]] = {}  # By source: the link's key, and then its columns of limits.
+        # The links whose rate for viewers is granted and not yet released, in ascending order.
+        self._viewer_keys, self._viewer_kbps = np.empty(0, np.int64), np.empty(0)
+        self._viewer_share = self._debt_s = self._stream_share = self._stream_debt_s = 0.0
         self._update_time_s: float | None = None
 
     def record_requests(self, source: int, requests: dict[int, RateRequest]) -> tuple[bool, set[Purpose]]:
@@ -40,65 +49,83 @@ class TemporaryRates:
         old_requests = self._requests.pop(source, {})
         if requests:
             self._requests[source] = requests
-        risen_purposes = {
-            purpose
-            for target, request in requests.items()
-            for purpose in Purpose
-            if request[purpose] > max([old_requests.get(target, (0, 0, 0))[purpose], *request[:purpose]])
-        }
-        return requests != old_requests, risen_purposes
+        if requests == old_requests:
+            return False, set()
+        self._update_rows(source)
+        risen_purposes = set()
+        for target, request in requests.items():
+            old_request, earlier_kbps = old_requests.get(target, (0, 0, 0)), 0
+            for purpose in _PURPOSES:
+                if request[purpose] > earlier_kbps:
+                    earlier_kbps = request[purpose]
+                    if earlier_kbps > old_request[purpose]:
+                        risen_purposes.add(purpose)
+        return True, risen_purposes
 
     def replace_speculative_limits(self, source: int, limits_kbps: dict[int, int]) -> dict[int, int]:
         """Replace `NodeReport.speculative_limits_kbps` of `source`, and return the previous value."""
         old_kbps = self._speculative_kbps.pop(source, {})
         if limits_kbps:
             self._speculative_kbps[source] = limits_kbps
+        if limits_kbps != old_kbps:
+            self._update_rows(source)
         return old_kbps
 
-    def list_live_requests(self) -> dict[int, dict[int, int]]:
-        """Return the limits in kbit/s that running streams request, by source and target."""
-        return {
-            source: {target: request[Purpose.LIVE] for target, request in requests.items()}
-            for source, requests in self._requests.items()
-        }
+    def _update_rows(self, source: int) -> None:
+        requests, speculative_kbps = self._requests.get(source, {}), self._speculative_kbps.get(source, {})
+        self._rows.pop(source, None)
+        self.live_requests.pop(source, None)
+        if requests:
+            self.live_requests[source] = {target: request[Purpose.LIVE] for target, request in requests.items()}
+        if all_requests := dict.fromkeys(speculative_kbps, (0, 0, 0)) | requests:
+            self._rows[source] = np.array(
+                [(source << 16 | key, *limits, speculative_kbps.get(key, 0)) for key, limits in all_requests.items()]
+            )
 
     def grant_limits(self, network: Network, now_s: float) -> dict[int, dict[int, int]]:
         """Return the temporary limits in kbit/s by source and target. Call it after each release of reservations."""
         elapsed_s = 0.0 if self._update_time_s is None else now_s - self._update_time_s
         self._debt_s = max(0.0, self._debt_s + (self._viewer_share - VIEWER_SHARE) * elapsed_s)
-        self._update_time_s, self._viewer_share = now_s, 0.0
-        speculative_kbps = {
-            (source, target): rate for source, each in self._speculative_kbps.items() for target, rate in each.items()
-        }
-        requests = dict.fromkeys([*self._viewer_kbps, *speculative_kbps], (0, 0, 0)) | {
-            (source, target): request for source, each in self._requests.items() for target, request in each.items()
-        }
-        if not requests:
+        self._stream_debt_s = max(0.0, self._stream_debt_s + (self._stream_share - STREAM_SHARE) * elapsed_s)
+        self._update_time_s, self._viewer_share, self._stream_share = now_s, 0.0, 0.0
+        requests = np.concatenate([np.empty((0, _SPECULATIVE_COLUMN + 2), np.int64), *self._rows.values()])
+        keys = sort_distinct(np.append(requests[:, 0], self._viewer_keys))
+        if len(keys) == 0:
             return {}
-        state, links = network.state, network.links
-        prices = np.nan_to_num(state.hops["price"][links["hop"]], posinf=0.0)
-        rows = state.link_indexes[tuple(np.array(list(requests)).T)]
-        ledger, row_prices = state.ledger[rows], prices[rows]
-        min_rate_kbps = _MIN_BRANCH_COUNT * float(np.median(state.channels["rate_kbps"]))
-        lease_bill = float((prices * state.ledger["lease_kbps"][: len(links)]).sum())
-        standing_bill = max(lease_bill, min_rate_kbps * float(row_prices.max()))
-        limits_kbps = np.array([(*each, speculative_kbps.get(key, 0)) for key, each in requests.items()], np.float64)
+        state, links, sources, targets = network.state, network.links, keys >> 16, keys & 0xFFFF
+        hop_prices, rows = np.nan_to_num(state.hops["price"], posinf=0.0), state.link_indexes[sources, targets]
+        ledger, prices = state.ledger[rows], hop_prices[links["hop"][rows]]
+        branch_cost = float(np.median(state.channels["rate_kbps"]) * prices.max())
+        lease_bill = float(hop_prices[links["hop"]] @ state.ledger["lease_kbps"][: len(links)])
+        standing_bill = max(lease_bill, _MIN_BRANCH_COUNT * branch_cost)
+        limits_kbps, old_viewer_kbps = np.zeros((len(keys), _SPECULATIVE_COLUMN + 1)), np.zeros(len(keys))
+        limits_kbps[keys.searchsorted(requests[:, 0])] = requests[:, 1:]
+        old_viewer_kbps[keys.searchsorted(self._viewer_keys)] = self._viewer_kbps
         limits_kbps *= (rows != NO_LINK)[:, None]
         granted_kbps = np.diff(np.maximum.accumulate(np.column_stack([ledger["lease_kbps"], limits_kbps]), axis=1))
-        self._limit_viewer_rates(granted_kbps, row_prices, standing_bill)
-        _limit_speculative_rates(network, rows, granted_kbps)
+        self._limit_viewer_rates(granted_kbps, prices, standing_bill)
+        if granted_kbps[:, _SPECULATIVE_COLUMN].any():
+            _limit_speculative_rates(network, rows, granted_kbps)
+        self._limit_stream_rates(granted_kbps, prices, max(lease_bill, _MIN_STREAM_BRANCH_COUNT * branch_cost))
         unreleased_kbps = ledger["reserved_kbps"] - ledger["lease_kbps"] - granted_kbps[:, _STREAM_COLUMNS].sum(axis=1)
-        viewer_kbps = np.minimum([self._viewer_kbps.get(key, 0.0) for key in requests], unreleased_kbps)
-        viewer_kbps = np.maximum(viewer_kbps, granted_kbps[:, _VIEWER_COLUMNS].sum(axis=1))
-        self._viewer_kbps = {key: rate for key, rate in zip(requests, viewer_kbps.tolist(), strict=True) if rate > 0}
-        self._viewer_share = float(row_prices @ viewer_kbps) / standing_bill if standing_bill else 0.0
+        viewer_kbps = np.minimum(old_viewer_kbps, unreleased_kbps).clip(granted_kbps[:, _VIEWER_COLUMNS].sum(axis=1))
+        self._viewer_keys, self._viewer_kbps = keys[viewer_kbps > 0], viewer_kbps[viewer_kbps > 0]
+        self._viewer_share = float(prices @ viewer_kbps) / standing_bill if standing_bill else 0.0
+        extra_kbps = granted_kbps.sum(axis=1)
+        columns = np.array([sources, targets, ledger["lease_kbps"] + extra_kbps], np.int64)[:, extra_kbps > 0]
         grants: dict[int, dict[int, int]] = {}
-        for (source, target), lease_kbps, extra_kbps in zip(
-            requests, ledger["lease_kbps"], granted_kbps.sum(axis=1), strict=True
-        ):
-            if extra_kbps:
-                grants.setdefault(source, {})[target] = int(lease_kbps + extra_kbps)
+        for source, target, limit_kbps in zip(*columns.tolist(), strict=True):
+            grants.setdefault(source, {})[target] = limit_kbps
         return grants
+
+    def _limit_stream_rates(self, rates_kbps: NDArray[np.float64], prices: NDArray[np.float64], bill: float) -> None:
+        """Lower `rates_kbps` to the budget of running streams, like `_limit_viewer_rates`."""
+        budget = max(STREAM_SHARE, (_MAX_STREAM_DEBT_S - self._stream_debt_s) / _GRANT_DURATION_S) * bill
+        for column in _STREAM_COLUMNS:
+            if (cost := float(prices @ rates_kbps[:, column])) > budget:
+                rates_kbps[:, column] *= budget / cost
+            self._stream_share += min(cost, budget) / bill if bill else 0.0
+            budget -= min(cost, budget)
 
     def _limit_viewer_rates(self, rates_kbps: NDArray[np.float64], prices: NDArray[np.float64], bill: float) -> None:
         """Lower `rates_kbps` by [link, column] to the viewers' budget. A column's requests get the same fraction."""

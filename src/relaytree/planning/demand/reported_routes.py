@@ -40,6 +40,7 @@ class ReportedRoutes:
     def __init__(self) -> None:
         self._epochs: dict[int, int] = {}  # By node.
         self._parents: dict[int, dict[int, int]] = {}  # By node, then by channel. NO_NODE: the viewers are unserved.
+        self._rows: dict[int, NDArray[np.intp]] = {}  # By node: its `_parents` as (channel, node, parent), on demand.
         self._earlier_plans = deque[Plan](maxlen=_RECENT_PLAN_COUNT - 1)  # The latest first.
 
     @property
@@ -51,11 +52,18 @@ class ReportedRoutes:
         self._epochs[node], old_parents = epoch, self._parents.pop(node, {})
         if parents:
             self._parents[node] = parents
+        if parents != old_parents:
+            self._rows.pop(node, None)
         return parents != old_parents
+
+    def record_epochs(self, epochs: dict[int, int]) -> None:
+        """Replace the epochs of nodes that have only primary parents."""
+        self._epochs |= epochs
 
     def replace_reports(self, node_count: int, epoch: int, rows: Iterable[tuple[int, int, int]]) -> bool:
         """Call `record_report` for every node, with its (channel, node, parent) `rows`."""
         self._epochs, old_parents, self._parents = dict.fromkeys(range(node_count), epoch), self._parents, {}
+        self._rows = {}
         for channel, node, parent in rows:
             self._parents.setdefault(node, {})[channel] = parent
         return self._parents != old_parents
@@ -65,10 +73,13 @@ class ReportedRoutes:
 
     def list_differences(self, channel_count: int, node_count: int) -> NDArray[np.intp]:
         """Return the channels, the nodes and the parents of the reports. Unknown indexes are left out."""
-        items = [(channel, node, parent) for node, each in self._parents.items() for channel, parent in each.items()]
-        rows = np.array(items, np.intp).reshape(-1, 3)
-        is_known = (rows >= 0).all(axis=1) & (rows[:, 0] < channel_count) & (rows[:, 1] < node_count)
-        return np.asarray(rows[is_known & ((rows[:, 2] < node_count) | (rows[:, 2] == NO_NODE))].T)
+        for node in self._parents.keys() - self._rows:
+            parents = self._parents[node]
+            self._rows[node] = np.array([list(parents), [node] * len(parents), list(parents.values())], np.intp)
+        rows = np.concatenate([np.empty((3, 0), np.intp), *map(self._rows.__getitem__, self._parents)], axis=1)
+        is_known = (rows >= 0).all(axis=0) & (rows[0] < channel_count) & (rows[1] < node_count)
+        is_known &= (rows[2] < node_count) | (rows[2] == NO_NODE)
+        return rows if is_known.all() else rows[:, is_known]
 
     def compute_routes(self, state: State, plan: Plan, channels: NDArray[Any]) -> Routes:
         """Return the working paths to the watching edges of `channels`. `plan` is the latest, and fits `state`."""

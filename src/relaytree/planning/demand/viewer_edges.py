@@ -57,9 +57,9 @@ class ViewerEdges:
     def restore_tables(self, plan: Plan) -> None:
         self.tables, self._is_used = plan.viewer_edges, any(plan.viewer_edges.values())
 
-    def set_steered_share(self, edge: int, share: float) -> None:
-        self.steered_shares[edge] = share
-        self._is_used |= share > 0
+    def set_steered_share(self, edges: int | NDArray[Any], shares: float | NDArray[Any]) -> None:
+        self.steered_shares[edges] = shares
+        self._is_used = self._is_used or bool(np.count_nonzero(shares))
 
     def get_deadline_s(self) -> float:
         interval_s = max(_MIN_UPDATE_INTERVAL_S, self._network.state.viewer_counts.size / _UPDATED_PAIRS_PER_S)

@@ -11,6 +11,7 @@ from typing import Any
 import numpy as np
 from numpy.typing import NDArray
 
+from relaytree.model.plan import check_members
 from relaytree.planning.capacity.reservations import Acknowledgements
 from relaytree.planning.demand.reported_routes import ReportedRoutes
 from relaytree.planning.tables.links import remove_overlaps
@@ -54,7 +55,7 @@ class Moves:
         _, targets, _ = branches
         is_behind = self._acknowledgements.tabulate_epochs(len(network.state.nodes))[targets] < epochs
         reported_keys = _compute_keys(*self._routes.list_differences(*network.state.parents.shape))
-        is_used = is_behind | np.isin(_compute_keys(*branches), reported_keys)
+        is_used = is_behind | check_members(_compute_keys(*branches), reported_keys)
         return np.asarray(is_used & (network.state.nodes["rank"][targets] < UNUSABLE))
 
     def _select_acknowledged(self, network: Network) -> NDArray[np.bool_]:
@@ -68,7 +69,7 @@ class Moves:
         )
         is_used = self.select_used_branches(network, branches, overlaps["epoch"])
         keys = overlaps["epoch"] << 16 | overlaps["channel"]
-        return np.asarray(is_move & ~np.isin(keys, keys[is_used]))
+        return np.asarray(is_move & ~check_members(keys, keys[is_used]))
 
 
 def _compute_keys(channels: NDArray[Any], targets: NDArray[Any], sources: NDArray[Any]) -> Positions:

@@ -36,6 +36,8 @@ from relaytree.planning.tables.state import (
 
 _WIDENING_DURATION_S = 1.5
 _MAX_WIDENED_UTILIZATION = 0.9
+# More blocked pairs than these numbers allow are no race, but a cold start or an overload, which more rate cannot end.
+_MAX_WIDENED_BRANCH_SHARE, _MIN_WIDENED_BRANCH_COUNT, _BRANCHES_PER_WIDENED_PAIR = 0.005, 2000, 4
 # Trees of one batch see the same utilization, so a batch is a small share of the channels.
 _MIN_BATCH_SIZE, _MAX_BATCH_SIZE, _MIN_BATCH_COUNT = 8, 512, 12
 _URGENT_TRUNK_SHARE = 0.3  # Viewers wait for a repair, so its batches may have this share of a trunk's capacity.
@@ -195,8 +197,11 @@ class TreeEditor:
         Joins that race with the epoch can take a planned pair's rate. Each branch gets one more copy of its channel,
         or with `is_largest_added` one of the largest channel.
         """
-        state, channels = self._network.state, np.unique(pairs[:, 0])
-        if len(channels):
+        state, overlaps = self._network.state, self._network.overlaps
+        max_count = _MIN_WIDENED_BRANCH_COUNT + int(_MAX_WIDENED_BRANCH_SHARE * state.channels["branch_count"].sum())
+        free_count = max_count - int(np.count_nonzero((overlaps["epoch"] == 0) & (overlaps["expiry_s"] < math.inf)))
+        pairs = pairs[: max(free_count, 0) // _BRANCHES_PER_WIDENED_PAIR]
+        if len(channels := np.unique(pairs[:, 0])):
             state.flags[pairs[:, 0], pairs[:, 1]] |= UNADMITTED
             largest_channels = np.full_like(channels, state.channels["rate_kbps"].argmax())
             added_channels = largest_channels if is_largest_added else channels
