@@ -1,10 +1,12 @@
 """Measure the control plane with real planners and frontends, and simulated nodes that speak the real protocol.
 
+    python -m benchmarks.control_plane curlew --start-s 110
     python -m benchmarks.control_plane curlew-10x --frontend-count 9 --node-process-count 10 --warm-up-s 60
 
-The nodes play the scenario's demand, and report one blocked join after another. After `--duration-s`, and at least
-one full plan, the leader and one frontend get `--fault` together; `restart` kills and starts all planners instead.
-Delays count from the leader's proposal of an epoch, which precedes its saving.
+1. A cold start: all processes start together, and every viewer asks within `--arrival-s`.
+2. The nodes play the demand. Blocked joins arrive at random times, and relays crash. Each delay runs from the edge's
+   report, so that of a repair includes failure detection, until the edge has adopted the epoch with its new parent.
+3. The leader and one frontend get `--fault` together; `restart` kills and starts all planners instead.
 """
 
 import json
@@ -34,10 +36,6 @@ from relaytree.testbed.builtin_scenarios import load_scenario
 
 MIB = 1 << 20
 START_TIMEOUT_S = 600
-FULL_PLAN_TIMEOUT_S = 70
-# The planner ignores a join whose pair it serves already, so the wait for its epoch has two limits.
-BLOCKED_JOIN_TIMEOUT_S, MAX_JOIN_EPOCHS = 15, 5
-BLOCKED_JOIN_PAUSE_S = 0.1
 
 
 class Fault(StrEnum):
@@ -108,18 +106,24 @@ def print_progress(message: str) -> None:
     print(f"{time.strftime('%H:%M:%S')} {message}", file=sys.stderr, flush=True)
 
 
-def start_node_hosts(hosts: list[NodeHost], stack: ExitStack) -> tuple[list, list[psutil.Process]]:
-    connections, processes = [], []
-    for host in hosts:
-        connection, child_connection = multiprocessing.Pipe()
-        process = multiprocessing.get_context("fork").Process(target=host.run, args=(child_connection,))
-        process.start()
-        child_connection.close()
-        stack.callback(process.join)
-        stack.callback(process.kill)
-        connections.append(connection)
-        processes.append(psutil.Process(process.pid))
-    return connections, processes
+class NodeHosts:
+    def __init__(self, hosts: list[NodeHost], stack: ExitStack) -> None:
+        self.processes: list[psutil.Process] = []
+        self._connections = []
+        for host in hosts:
+            connection, child_connection = multiprocessing.Pipe()
+            process = multiprocessing.get_context("fork").Process(target=host.run, args=(child_connection,))
+            process.start()
+            child_connection.close()
+            stack.callback(process.join)
+            stack.callback(process.kill)
+            self._connections.append(connection)
+            self.processes.append(psutil.Process(process.pid))
+
+    def call_all(self, method: Callable, *arguments: object) -> list:
+        for connection in self._connections:
+            connection.send((method.__name__, arguments))
+        return [connection.recv() for connection in self._connections]
 
 
 def compute_adoption_times_s(node_adoptions: list[dict[int, float]], epochs: list[int]) -> np.ndarray:
@@ -129,33 +133,6 @@ def compute_adoption_times_s(node_adoptions: list[dict[int, float]], epochs: lis
         for adoptions in node_adoptions
     ]
     return np.array(columns).T
-
-
-def report_blocked_joins(
-    control_plane: ControlPlane, leader: Endpoint, scenario: Scenario, connections: list, duration_s: float
-) -> list[tuple[float, int, int]]:
-    """Return the time, the edge and the answering epoch of each join for which the planner saved one."""
-    generator, topology, joins = random.Random(1), scenario.topology, []
-    edges = [index for index, node in enumerate(topology.nodes) if node.role == "edge"]
-    end_time_s, has_full_plan = time.time() + duration_s, False
-    while time.time() < end_time_s + FULL_PLAN_TIMEOUT_S * (not has_full_plan):
-        status = json.loads(control_plane.fetch_text(leader, "/v1/status"))
-        previous_epoch, has_full_plan = status["saved_epoch"], has_full_plan or status["statistics"]["is_full"]
-        edge, time_s = generator.choice(edges), time.time()
-        channel = generator.randrange(len(topology.channels) // 2, len(topology.channels))
-        connections[edge % len(connections)].send((edge, channel))
-        while (
-            time.time() < time_s + BLOCKED_JOIN_TIMEOUT_S and status["saved_epoch"] < previous_epoch + MAX_JOIN_EPOCHS
-        ):
-            status = json.loads(control_plane.fetch_text(leader, "/v1/status"))
-            has_full_plan |= status["statistics"]["is_full"]
-            if status["saved_epoch"] > previous_epoch and "blocked" in status["statistics"]["causes"]:
-                joins.append((time_s, edge, status["saved_epoch"]))
-                break
-            time.sleep(0.02)
-        time.sleep(BLOCKED_JOIN_PAUSE_S)
-    print_progress(f"the measurement includes {'a' if has_full_plan else 'no'} full plan")
-    return joins
 
 
 def measure_resources(
@@ -212,68 +189,78 @@ def measure_failover(control_plane: ControlPlane, leader: Endpoint, fault: Fault
     return results, fault_time_s, status["saved_epoch"]
 
 
+def summarize_delays(name: str, delays_s: list[float]) -> dict:
+    percentiles_s = np.percentile(delays_s or [np.nan], [50, 90, 99, 100])
+    names = (f"{name}_{statistic}_s" for statistic in ("median", "p90", "p99", "max"))
+    return {f"{name}_count": len(delays_s), **dict(zip(names, percentiles_s, strict=True))}
+
+
 def run_benchmark(
     scenario_name: str,
     frontend_count: int = 3,
     node_process_count: int = 4,
-    duration_s: float = 35,
-    warm_up_s: float = typer.Option(3, help="The pause between the first plan of all pairs and the measurement."),
+    start_s: float = typer.Option(0, help="The scenario's time at which the measurement starts."),
+    duration_s: float = 40,
+    arrival_s: float = 30,
+    warm_up_s: float = typer.Option(10, help="The pause between the cold start and the measurement."),
+    joins_per_s: float = 10,
+    crash_interval_s: float = 5,
+    storm_s: float = typer.Option(0, help="Every edge is overloaded for this long, from the measurement's start."),
     fault: Fault = Fault.PAUSE,
     host: str = typer.Option("127.77.0.1", help="A loopback address for the planners and frontends."),
 ) -> None:
     scenario = load_scenario(scenario_name)
-    demand, node_count = scenario.get_demand_at(0), len(scenario.topology.nodes)
+    pair_count, node_count = len(scenario.get_demand_at(start_s)), len(scenario.topology.nodes)
+
+    def run_load() -> None:
+        hosts.call_all(NodeHost.start_load, start_s, duration_s, joins_per_s / node_process_count)
+        if storm_s:
+            hosts.call_all(NodeHost.start_storm, storm_s)
+        end_time_s = time.monotonic() + duration_s
+        while time.monotonic() + crash_interval_s < end_time_s:
+            time.sleep(crash_interval_s)
+            hosts.call_all(NodeHost.fail_node, random.choice(hosts.call_all(NodeHost.select_relay)))
+        time.sleep(max(end_time_s - time.monotonic(), 0))
+
+    def has_all_pairs(status: dict) -> bool:
+        statistics = status.get("statistics")
+        return bool(statistics) and statistics["pair_count"] - statistics["refused_pair_count"] >= pair_count
+
     with tempfile.TemporaryDirectory(prefix="control-plane-") as directory, ExitStack() as stack:
         control_plane = ControlPlane(Path(directory), scenario, frontend_count, host, stack)
+        start_time_s = time.time()
         control_plane.start_frontends()
-        control_plane.wait_for_leader(lambda status: status["saved_epoch"])
-        print_progress(f"starting {node_count} nodes")
-        start_time_s = time.time()
         index_ranges = [range(index, node_count, node_process_count) for index in range(node_process_count)]
-        hosts = [NodeHost(Path(directory), scenario, demand, indexes) for indexes in index_ranges]
-        connections, node_processes = start_node_hosts(hosts, stack)
-        for connection in connections:
-            connection.recv()
-        results = {"node_count": node_count, "pair_count": len(demand), "start_s": time.time() - start_time_s}
-        print_progress(f"waiting for a plan of {len(demand)} pairs")
-        start_time_s = time.time()
-        for connection in connections:
-            connection.send("ingest")
-        control_plane.wait_for_leader(lambda status: status["statistics"]["pair_count"] >= len(demand))
-        results["ingest_s"] = time.time() - start_time_s
+        hosts = NodeHosts([NodeHost(Path(directory), scenario, each, storm_s > 0) for each in index_ranges], stack)
+        hosts.call_all(NodeHost.start_viewers, start_s, arrival_s)
+        hosts.call_all(NodeHost.start_nodes)
+        results = {"node_count": node_count, "pair_count": pair_count, "nodes_started_s": time.time() - start_time_s}
+        print_progress(f"{node_count} nodes have started; waiting for a plan of {pair_count} pairs")
+        served_epoch = control_plane.wait_for_leader(has_all_pairs)[1]["saved_epoch"]
+        print_progress(f"epoch {served_epoch} has all pairs after {time.time() - start_time_s:.1f} s")
         time.sleep(warm_up_s)
         leader, status = control_plane.wait_for_leader(bool)
-        for connection in connections:
-            connection.send("play")
         print_progress(f"playing the demand for {duration_s} s")
-        joins = []
-        results |= measure_resources(
-            control_plane,
-            leader,
-            node_processes,
-            lambda: joins.extend(report_blocked_joins(control_plane, leader, scenario, connections, duration_s)),
-        )
+        results |= measure_resources(control_plane, leader, hosts.processes, run_load)
         last_leader, last_status = control_plane.wait_for_leader(bool)
         epochs = list(range(status["saved_epoch"] + 1, last_status["saved_epoch"] + 1))
         records = [json.loads(control_plane.fetch_text(last_leader, f"/v1/epochs/{epoch}")) for epoch in epochs]
-        print_progress(json.dumps(results))
+        time.sleep(3)
         print_progress(f"injecting the fault: {fault}")
-        time.sleep(1)
         failover_results, fault_time_s, failover_epoch = measure_failover(control_plane, last_leader, fault)
         time.sleep(6)
         results["lost_node_count"] = len(control_plane.wait_for_leader(bool)[1]["lost_nodes"])
-        for connection in connections:
-            connection.send("stop")
-        adoptions = dict(item for connection in connections for item in connection.recv().items())
-    times_s = compute_adoption_times_s([adoptions[node] for node in range(node_count)], [*epochs, failover_epoch])
-    join_delays_s = [times_s[epochs.index(epoch), edge] - time_s for time_s, edge, epoch in joins] or [np.nan]
-    results |= {"blocked_join_count": len(joins), "blocked_join_median_s": np.median(join_delays_s)}
-    results |= {"blocked_join_p90_s": np.percentile(join_delays_s, 90), "blocked_join_max_s": max(join_delays_s)}
-    delays_s = np.percentile(times_s, 99, axis=1, method="higher") - [*(row["time_s"] for row in records), fault_time_s]
+        measurements = hosts.call_all(NodeHost.get_measurements)
+    adoptions = [times_s for each in measurements for times_s in each.adoption_times_s.values()]
+    times_s = compute_adoption_times_s(adoptions, [served_epoch, *epochs, failover_epoch])
+    results["all_served_s"] = times_s[0].max() - start_time_s
+    results |= summarize_delays("blocked_join", [delay_s for each in measurements for delay_s in each.join_delays_s])
+    results |= summarize_delays("repair", [delay_s for each in measurements for delay_s in each.repair_delays_s])
+    # From an epoch's proposal until 99% of all nodes hold it, whether it concerns them or not.
+    delays_s = np.percentile(times_s[1:], 99, axis=1, method="higher")
+    delays_s -= [*(record["time_s"] for record in records), fault_time_s]
     results |= {"p99_delay_median_s": np.median(delays_s[:-1]), "p99_delay_max_s": delays_s[:-1].max()}
     results |= failover_results | {"failover_adopted_s": delays_s[-1], "leader_changes": int(leader != last_leader)}
-    print_progress(f"delay of each blocked join in s: {np.round(join_delays_s, 1).tolist()}")
-    print_progress(f"delay of each epoch in s: {delays_s[:-1].round(2).tolist()}")
     print(json.dumps({name: round(float(value), 3) for name, value in results.items()}, indent=1))
 
 

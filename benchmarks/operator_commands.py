@@ -15,7 +15,7 @@ from pathlib import Path
 import numpy as np
 import typer
 
-from benchmarks.control_plane import ControlPlane, start_node_hosts
+from benchmarks.control_plane import ControlPlane, NodeHosts
 from benchmarks.control_plane_nodes import NodeHost
 from relaytree.model.scenario import Scenario
 from relaytree.testbed.builtin_scenarios import load_scenario
@@ -61,11 +61,10 @@ def run_benchmark(scenario_name: str, host: str = "127.78.0.1") -> None:
         control_plane = ControlPlane(directory, scenario, 3, host, stack)
         control_plane.wait_for_leader(lambda status: status["saved_epoch"])
         index_ranges = [range(index, node_count, NODE_PROCESS_COUNT) for index in range(NODE_PROCESS_COUNT)]
-        connections, _ = start_node_hosts([NodeHost(directory, scenario, demand, each) for each in index_ranges], stack)
-        for connection in connections:
-            connection.recv()
-        for connection in connections:
-            connection.send("ingest")
+        control_plane.start_frontends()
+        hosts = NodeHosts([NodeHost(directory, scenario, each, keeps_links=False) for each in index_ranges], stack)
+        hosts.call_all(NodeHost.start_nodes)
+        hosts.call_all(NodeHost.start_viewers, 0, 5)
         leader, _ = control_plane.wait_for_leader(
             lambda status: (status.get("statistics") or {}).get("pair_count") == len(demand)
         )
