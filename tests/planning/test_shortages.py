@@ -48,7 +48,8 @@ def throttle_only_path(level):
         0.75,
         0.85,
         0.92,
-        pytest.param(0.9, marks=pytest.mark.xfail(reason="K26", strict=True, raises=AssertionError)),
+        0.9,
+        pytest.param(0.97, marks=pytest.mark.xfail(reason="K26", strict=True, raises=AssertionError)),
     ],
 )
 def test_end_behind_a_throttle_comes_within_two_seconds(level):

@@ -11,12 +11,16 @@ import pytest
 from relaytree.client import RequestError, decode_end
 from relaytree.model.delay_histogram import compute_percentile_ms
 from relaytree.model.records import RecordKind
+from relaytree.node.core.streams.viewer import Viewer
 from relaytree.node.output import capacity
 from relaytree.node.workers import load
 from relaytree.node.workers.connection import Connection
 from relaytree.node.workers.messages import Report
+from relaytree.node.workers.pool import WorkerPool
 from relaytree.runtime import limits
 from tests.support.edges import LiveEdge, read_frames, serve_live_edge
+from tests.support.fake_data_plane import CHANNEL, FakeDataPlane
+from tests.support.forwarding.checks import RecordingSink
 from tests.support.waiting import wait_until
 
 
@@ -154,3 +158,20 @@ async def test_viewers_that_do_not_read_are_no_congestion() -> None:
         await asyncio.sleep(1.5)
         assert edge.node.pool.congested_share < 0.1
         await read_frames(await edge.subscribe(), 10)
+
+
+@pytest.mark.parametrize(("priority", "expected_ends"), [(0, [False, False]), (1, [False, True])])
+async def test_higher_priority_displaces_the_newest_stream_of_a_full_edge(priority, expected_ends) -> None:
+    plan, pool = FakeDataPlane("edge-1").plan, WorkerPool(0)
+    nodes = plan.directory.nodes[0], msgspec.structs.replace(plan.directory.nodes[1], viewer_egress_mbps=10)
+    channels = CHANNEL, msgspec.structs.replace(CHANNEL, name="channel-2", priority=priority)
+    plan.directory = msgspec.structs.replace(plan.directory, nodes=nodes, channels=channels)
+    edge_capacity = capacity.ViewerCapacity(plan, pool, lambda _channel: None)
+    sinks, refusals = [RecordingSink(time.monotonic, {}) for _ in range(3)], []
+    for sink, channel in zip(sinks, (0, 0, 1), strict=True):
+        viewer = Viewer(sink, 1, None)
+        allocation = edge_capacity.create_allocation(viewer, channel, pool.local_worker.load, time.monotonic())
+        refusals.append(await edge_capacity.acquire(allocation) or edge_capacity.start_stream(allocation))
+    await pool.close()
+    assert [sink.refusal is not None for sink in sinks[:2]] == expected_ends
+    assert [refusal is None for refusal in refusals] == [True, True, bool(priority)]

@@ -8,7 +8,6 @@ import random
 from array import array
 from collections import deque
 from collections.abc import Callable, Mapping, Set
-from operator import attrgetter
 
 from relaytree.model.node_plan import LINK_FORMAT, Link, NodePlan, NodeUpdate, StaleIndexes
 from relaytree.model.rate_requests import Purpose
@@ -50,8 +49,6 @@ from relaytree.node.timing import (
 TRIM_INTERVAL_S = 2.0
 # A check that is later than this means that the process was not running.
 STALL_THRESHOLD_S = 0.6 * CHECK_INTERVAL_S
-
-_get_viewer_count = attrgetter("total_viewer_count")
 
 
 class ForwardingCore:
@@ -105,7 +102,7 @@ class ForwardingCore:
         while node.changed_channels:
             node.checks.request_check(now_s)
             channels, node.changed_channels = node.changed_channels, {}
-            for channel in sorted(channels, key=_get_viewer_count, reverse=True):  # The most watched ask first.
+            for channel in sorted(channels, key=node.get_rank, reverse=True):  # The highest ranks ask first.
                 if node.channels.get(channel.index) is channel:
                     self._update_channel(channel, now_s)
         flush_delay_s = min(self.links.flush_links(node.clock(), read_time_s=now_s), release_delay_s)
@@ -444,8 +441,8 @@ class ForwardingCore:
     def _run_checks(self, now_s: float) -> None:
         node, elapsed_s, self._check_time_s = self.state, now_s - self._check_time_s, now_s
         deadline_s = self.links.check_links(now_s)
-        is_polling = self._may_be_origin()
-        if is_polling:
+        if self._may_be_origin():
+            deadline_s = now_s
             self._origin.send_due_keepalives(now_s)
             self.switchovers.stop_due_channels(now_s)
             self.switchovers.repeat_end_marks(now_s)
@@ -461,12 +458,10 @@ class ForwardingCore:
         if node.channels:
             deadline_s = min(deadline_s, now_s + MAX_CHECK_INTERVAL_S)
             self._expire_frames(elapsed_s, now_s)
-        if is_polling or self._shedder.is_check_required(now_s):
-            # A process with a CPU quota runs once in each period of 100 ms, even if it keeps up.
-            poll_lag_s = self._poll_interval_s - HEARTBEAT_INTERVAL_S if self._was_polling else 0.0
-            self._shedder.check_load(max(0.0, poll_lag_s), now_s)
-            deadline_s, is_polling = now_s, True
-        self._poll_interval_s, self._was_polling = math.inf, is_polling
+        # A process with a CPU quota runs once in each period of 100 ms, even if it keeps up.
+        poll_lag_s = max(0.0, self._poll_interval_s - HEARTBEAT_INTERVAL_S) if self._was_polling else 0.0
+        deadline_s = min(deadline_s, self._shedder.check_load(poll_lag_s, now_s))
+        self._poll_interval_s, self._was_polling = math.inf, deadline_s <= now_s
         node.checks.set_deadline(min(deadline_s, self._pause_end_s + PAUSE_RECOVERY_TIMEOUT_S), now_s)
 
     def _expire_frames(self, elapsed_s: float, now_s: float) -> None:

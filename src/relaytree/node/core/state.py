@@ -585,6 +585,14 @@ class NodeState:
             self.mark_changed(channel)
         return channel
 
+    def get_rank(self, channel: Channel) -> tuple[int, int]:
+        """Return a key that is higher for the channel that is admitted and repaired first, and shed last."""
+        return self.plan.directory.channels[channel.index].priority, channel.total_viewer_count
+
+    def get_child_rank(self, downstream: Downstream) -> tuple[int, int]:
+        """Like `get_rank`, for the viewers at one child and below it."""
+        return self.plan.directory.channels[downstream.channel.index].priority, downstream.viewer_count
+
     def mark_changed(self, channel: Channel) -> None:
         """Have the next `process_events` bring the channel's subscriptions in line with its state."""
         self.changed_channels[channel] = None

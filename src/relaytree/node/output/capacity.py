@@ -1,7 +1,8 @@
 """Whether an edge can serve one more viewer: its declared egress, its workers' CPUs, its network and its memory.
 
-Growing demand is only refused. Streams are ended when output is late nevertheless: first the newest, whose admission
-was a wrong estimate, and then those of the least watched channels. See journal/viewer-capacity.md.
+Growing demand is only refused, unless its channel has a higher priority than running streams. Streams are ended when
+output is late nevertheless: within the lowest priority, first the newest, whose admission was a wrong estimate, and
+then those of the least watched channels. See journal/viewer-capacity.md.
 
 A request may get nothing, so it takes its rate only when its stream starts. It holds CPU capacity while it waits,
 which paces the starts of a burst.
@@ -106,6 +107,8 @@ class ViewerCapacity:
         if self._find_refusal(allocation) is None and not worker_load.is_awaiting_measurement():
             self._add_allocation(allocation)
             return None
+        if self._select_displaced(allocation):  # Only the start of its stream ends them.
+            return None
         loop = asyncio.get_running_loop()
         if worker_load not in self._waiting_requests:
             loop.call_later(CHECK_INTERVAL_S, self._answer_waiting_requests, worker_load)
@@ -189,6 +192,7 @@ class ViewerCapacity:
     def start_stream(self, allocation: Allocation) -> Refusal | None:
         """Take the rate of `allocation`, and its CPU capacity unless `acquire` has; or return why it does not fit."""
         self._update_rates()
+        self._displace_streams(allocation)
         if allocation not in self._allocations:
             if (refusal := self._find_refusal(allocation)) is not None:
                 return refusal
@@ -207,6 +211,40 @@ class ViewerCapacity:
             if not self._channel_allocations[allocation.channel]:
                 del self._channel_allocations[allocation.channel]
             self._count_allocation(allocation, -1)
+
+    def _get_priority(self, channel: int) -> int:
+        channels = self._plan.directory.channels
+        return channels[channel].priority if channel < len(channels) else 0
+
+    def _select_displaced(self, allocation: Allocation) -> list[Allocation]:
+        """Return the first streams of lower priorities that cost as much as `allocation`, or none if all cost less."""
+        priority, worker_load = self._get_priority(allocation.channel), allocation.worker_load
+        is_cpu_full = worker_load.admitted_load + allocation.load > worker_load.estimate_capacity()
+        candidates = [
+            other
+            for channel, allocations in self._channel_allocations.items()
+            if self._get_priority(channel) < priority
+            for other in allocations
+            if other.is_streaming and (other.worker_load is worker_load or not is_cpu_full)
+        ]
+        rate_mbps, load = allocation.rate_mbps, allocation.load * is_cpu_full
+        for count, other in enumerate(self._sort_streams(candidates, time.monotonic()) if candidates else (), 1):
+            rate_mbps, load = round(rate_mbps - other.rate_mbps, 9), load - other.load
+            if rate_mbps <= 0 and load <= 0:
+                return candidates[:count]
+        return []
+
+    def _displace_streams(self, allocation: Allocation) -> None:
+        def find_refusal() -> Refusal | None:
+            if allocation in self._allocations:
+                return self._find_shared_refusal(allocation.rate_mbps, allocation.channel)
+            return self._find_refusal(allocation)
+
+        for other in self._select_displaced(allocation) if find_refusal() else ():
+            if (refusal := find_refusal()) is not None:
+                message = f"{refusal.message}; a channel with a higher priority has displaced this stream"
+                other.viewer.sink.close(Refusal(refusal.reason, message))
+                self.release(other)
 
     def _compute_expected_mbps(self) -> float:
         """Return the rate of the requests that wait for their start or have a reservation."""
@@ -356,11 +394,19 @@ class ViewerCapacity:
 
     def _end_streams(self, candidates: list[Allocation], stream_count: int, refusal: Refusal, now_s: float) -> None:
         """End `_SHED_SHARE` of `stream_count` streams."""
+        for allocation in self._sort_streams(candidates, now_s)[: math.ceil(_SHED_SHARE * stream_count)]:
+            allocation.viewer.sink.close(refusal)
+            self.release(allocation)
+
+    def _sort_streams(self, allocations: list[Allocation], now_s: float) -> list[Allocation]:
+        """Sort `allocations` in place, in the order in which they are ended, and return them."""
         viewer_counts: Counter[int] = Counter()
         for allocation in self._allocations:
             viewer_counts[allocation.channel] += allocation.viewer.viewer_count
-        candidates.reverse()
-        candidates.sort(key=lambda each: (min(now_s - each.time_s, _NEW_STREAM_AGE_S), viewer_counts[each.channel]))
-        for allocation in candidates[: math.ceil(_SHED_SHARE * stream_count)]:
-            allocation.viewer.sink.close(refusal)
-            self.release(allocation)
+
+        def compute_rank(allocation: Allocation) -> tuple[float, ...]:
+            age_s, channel = now_s - allocation.time_s, allocation.channel
+            return self._get_priority(channel), min(age_s, _NEW_STREAM_AGE_S), viewer_counts[channel], age_s
+
+        allocations.sort(key=compute_rank)
+        return allocations

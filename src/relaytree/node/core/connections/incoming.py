@@ -128,6 +128,7 @@ class IncomingLinkManager:
         link.bottleneck.record_read(parser.missing_size > 0, now_s)
         if parser.missing_size:
             self.partial_links.add(link)
+            self._node.overload.record_queue_sign(now_s)
         else:
             self.partial_links.discard(link)
 
@@ -160,12 +161,15 @@ class IncomingLinkManager:
         node = self._node
         if link.is_source_slow and not heartbeat.is_slow and not link.capacity.is_valid(now_s):
             link.avoidance_end_s = min(link.avoidance_end_s, now_s)  # The link itself has not lagged.
-        if heartbeat.is_slow or not heartbeat.is_sparse:
+        if not heartbeat.is_sparse:
             node.checks.request_check(now_s)
         link.is_probed, link.is_source_slow = False, heartbeat.is_slow
         link.extra_silence_s = KEEPALIVE_INTERVAL_S if heartbeat.is_sparse else 0.0
         link.lag.record_heartbeat(heartbeat, link.received_size, now_s <= node.overload.stall_end_s, now_s)
         link.delay.record_heartbeat(heartbeat, now_s)
+        if heartbeat.is_slow or link.lag.is_heartbeat_late:
+            node.overload.record_queue_sign(now_s)
+            node.checks.request_check(now_s)
         if link.clock.record_heartbeat(heartbeat, now_s):
             for upstream in link.upstreams.values():
                 clock_notices.adopt_parent_offsets(node, upstream)

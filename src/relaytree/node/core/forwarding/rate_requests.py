@@ -214,7 +214,8 @@ def _is_backlog_old(node: NodeState, link: OutgoingLink, now_s: float) -> bool:
 def _shed_backlog(node: NodeState, link: OutgoingLink, excess_bytes: float) -> None:
     """The link gets no rate for what its channels send. The streams that lose frames get `end` instead of a gap."""
     backlog, retained_channels = _measure_backlog(link), set(link.downstreams)
-    for index in sorted(backlog.keys() & retained_channels, key=lambda index: link.downstreams[index].viewer_count):
+    indexes = backlog.keys() & retained_channels
+    for index in sorted(indexes, key=lambda index: node.get_child_rank(link.downstreams[index])):
         if excess_bytes > 0:
             excess_bytes -= backlog[index][0]
             retained_channels.remove(index)

@@ -190,10 +190,10 @@ class CapacityEstimator:
             self.measured.record_limit(max(self.measured.get_kbps(now_s), self.capacity_kbps), now_s)
         return self.measured.evidence_time_s == now_s
 
-    def compute_excess_kbps(self) -> float:
-        """Return the part of `load_kbps` that must go. Requires `has_queue`. A long queue must drain quickly."""
+    def compute_excess_kbps(self, max_lag_s: float = 2 * MAX_LAG_S) -> float:
+        """Return the part of `load_kbps` that must go. Requires `has_queue`. A lag above `max_lag_s` drains quickly."""
         drain_share = min(
-            _DRAIN_SHARE + max(0.0, self.lag_s - 2 * MAX_LAG_S) / ADMISSION_PROBE_DURATION_S, _MAX_DRAIN_SHARE
+            _DRAIN_SHARE + max(0.0, self.lag_s - max_lag_s) / ADMISSION_PROBE_DURATION_S, _MAX_DRAIN_SHARE
         )
         return self.load_kbps - (1 - drain_share) * self.capacity_kbps / self._compute_activity()
 

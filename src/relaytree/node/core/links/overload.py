@@ -26,6 +26,7 @@ class OverloadState:
         self.ingress_limit_time_s = -math.inf  # When `ingress`, and not one link, was last found to be the bottleneck.
         self.capacity_loss_time_s = -math.inf  # When that last removed a channel that had not just joined.
         self.egress = CapacityEstimator()  # Of all outgoing links together.
+        self.queue_sign_time_s = -math.inf  # The estimators get samples only after such a sign.
         self.stall_end_s = -math.inf
         self._stalls: deque[tuple[float, float]] = deque(maxlen=4)  # The end and the duration.
         self._busy_end_s = self._cpu_sample_time_s = -math.inf
@@ -36,9 +37,14 @@ class OverloadState:
         self._required_kbps = 0.0  # The highest load during the recent shortages of `ingress`.
         self._ingress_refusal: Refusal | None = None  # Describes the latest of them.
 
+    def record_queue_sign(self, now_s: float) -> None:
+        """Record a split message, a late heartbeat, a stall, or a peer's notice of a shortage."""
+        self.queue_sign_time_s = now_s
+
     def record_stall(self, stall_s: float, now_s: float) -> None:
         self.stall_end_s = now_s
         if stall_s > MAX_LAG_S:
+            self.record_queue_sign(now_s)
             self._stalls.append((now_s, min(stall_s, 2 * MAX_LAG_S)))  # One pause is no slowdown, however long.
 
     def record_cpu_time(self, cpu_time_s: float, now_s: float) -> None:

@@ -38,6 +38,8 @@ def check_admission(
     """Return why `channel` may not be added to the load of `link` now, or None."""
     route = channel.route
     rate_kbps = node.plan.get_descriptor(channel.index).mean_kbps
+    if kind is not RequestKind.MOVE and _can_displace(node, channel, link, kind, now_s):
+        return None
     if (refusal := check_shared_trunk(node, channel, link, now_s - RECOVERY_BOUND_S)) is not None:
         return refusal
     if kind is RequestKind.REPAIR:  # Running streams cannot wait for a probe.
@@ -53,6 +55,25 @@ def check_admission(
         if not estimator.can_add_load(rate_kbps, now_s) or _is_probe_premature(node, estimator, rate_kbps, now_s):
             return describe_shortage(node, link, estimator, rate_kbps)
     return None
+
+
+def _can_displace(node: NodeState, channel: Channel, link: IncomingLink, kind: RequestKind, now_s: float) -> bool:
+    """Return whether `channel` fits each measured capacity of its path once the lower priorities are shed."""
+    definitions, links = node.plan.directory.channels, node.incoming_links.values()
+    priority, rate_kbps = definitions[channel.index].priority, node.plan.get_descriptor(channel.index).mean_kbps
+    is_displacing = False
+    for estimator in _list_estimators(node, link, kind, now_s):
+        if estimator.has_queue or not estimator.measured.can_carry(estimator.load_kbps + rate_kbps, now_s):
+            upstreams = (
+                item for other in ([link] if estimator is link.capacity else links) for item in other.upstreams.items()
+            )
+            if (
+                sum(upstream.rate_kbps for index, upstream in upstreams if definitions[index].priority < priority)
+                < rate_kbps
+            ):
+                return False
+            is_displacing = True
+    return is_displacing
 
 
 def _would_disturb_probe(node: NodeState, link: IncomingLink, rate_kbps: float, now_s: float) -> bool:
@@ -109,6 +130,8 @@ def check_replay(
 def add_upstream(node: NodeState, upstream: Upstream, now_s: float) -> None:
     """Count the load of a new request, and decide whether it starts as a probe."""
     link, state, end_s = upstream.link, AdmissionState.ADMITTED, -math.inf
+    if upstream.kind is RequestKind.JOIN and _can_displace(node, upstream.channel, link, upstream.kind, now_s):
+        return
     if upstream.kind is RequestKind.JOIN and _is_doubtful(node, upstream, now_s):
         state, end_s = AdmissionState.DOUBTFUL, now_s
     if check_shared_trunk(node, upstream.channel, link, now_s - AVOIDANCE_DURATION_S):

@@ -1,6 +1,7 @@
 """The parent's side of subscriptions: admission, grants, notices and the rate of each outgoing link."""
 
 import math
+from collections.abc import Iterable
 from typing import Protocol
 
 from relaytree.model import admission
@@ -69,14 +70,8 @@ class DownstreamManager:
         if isinstance(message, Ping):
             link.shaper.queue.insert(0, self._node.create_heartbeat(link, message.send_time_ms))
             return
-        if isinstance(message, LagReport) and message.short_trunk_site is not None:
-            if (gateway_link := self._node.incoming_links.get(link.target)) is not None:
-                gateway_link.short_trunk_times_s[message.short_trunk_site] = self._node.clock()
-            return
         if isinstance(message, LagReport):
-            link.lag_report, link.lag_report_time_s = message, self._node.clock()
-            if message.is_short:
-                self._node.overload.record_shortage(self._node.get_path(link.target), link.lag_report_time_s)
+            self._handle_lag_report(link, message)
             return
         downstream = link.downstreams.get(message.channel)
         if isinstance(message, Prepare | Subscribe):
@@ -189,6 +184,17 @@ class DownstreamManager:
         """The watermark rule: a descendant of the child cannot have a higher watermark, so no grant closes a loop."""
         return downstream.channel.watermark > downstream.watermark
 
+    def _handle_lag_report(self, link: OutgoingLink, report: LagReport) -> None:
+        node, now_s = self._node, self._node.clock()
+        node.overload.record_queue_sign(now_s)
+        node.checks.request_check(now_s)
+        if report.short_trunk_site is None:
+            link.lag_report, link.lag_report_time_s = report, now_s
+            if report.is_short:
+                node.overload.record_shortage(node.get_path(link.target), now_s)
+        elif (gateway_link := node.incoming_links.get(link.target)) is not None:
+            gateway_link.short_trunk_times_s[report.short_trunk_site] = now_s
+
     def _handle_request(self, link: OutgoingLink, downstream: Downstream | None, request: Prepare | Subscribe) -> None:
         if not link.downstreams:
             link.heartbeats.reset_traffic_history()
@@ -225,12 +231,12 @@ class DownstreamManager:
         if (refusal := self._check_overload(load[0], kind)) is not None:
             self._send_refusal(link, request.channel, request.subscription_id, refusal, is_overload=True)
             return None
-        if isinstance(request, Subscribe) and kind is RequestKind.REPAIR:
-            self._displace_repairs(link, load, request.viewer_count)
-        total_load = admission.add_load(link.load, load)
         follows_shed_repair = isinstance(request, Subscribe) and request.follows_shed_repair
         may_use_spare = follows_shed_repair or node.plan.is_event_branch(request.channel, link.target)
         limit_kind = RequestKind.REPAIR if may_use_spare else kind
+        if isinstance(request, Subscribe) and kind is not RequestKind.MOVE:
+            self._displace_subscriptions(link, request, load, limit_kind)
+        total_load = admission.add_load(link.load, load)
         if kind is RequestKind.MOVE and request.channel in node.plan.transferred_channels and link.row.limit_kbps:
             link.overdrafts[request.channel] = Overdraft()
         elif (refusal := self._check_capacity(link, total_load, limit_kind)) is not None:
@@ -264,24 +270,39 @@ class DownstreamManager:
             return overload.describe_egress_shortage(rate_kbps)
         return None
 
-    def _displace_repairs(self, link: OutgoingLink, load: Load, viewer_count: int) -> None:
-        """If a failure needs more than the link's spare, make room by ending its less watched repairs."""
-        total_load, now_s = admission.add_load(link.load, load), self._node.clock()
-        if (refusal := self._check_capacity(link, total_load, RequestKind.REPAIR)) is None:
+    def _displace_subscriptions(self, link: OutgoingLink, request: Subscribe, load: Load, kind: RequestKind) -> None:
+        """Make room for `request` on a full link, by ending the least that suffices of what ranks below it."""
+        node, total_load = self._node, admission.add_load(link.load, load)
+        if (refusal := self._check_capacity(link, total_load, kind)) is None:
             return
-        repairs = [each for each in link.downstreams.values() if each.repair_time_s > now_s - RECOVERY_BOUND_S]
-        if any(each.repair_time_s < now_s - DISPLACEMENT_DURATION_S for each in repairs):
-            repairs = [each for each in repairs if each.phase is not Phase.GRANTED]
-        repairs = [each for each in repairs if DISPLACEMENT_FACTOR * each.viewer_count < viewer_count]
-        repairs.sort(key=lambda each: each.viewer_count)
-        for count, downstream in enumerate(repairs, 1):
-            total_load = admission.add_load(total_load, downstream.load, -1)
-            if admission.can_admit_load(link.row, total_load):
-                for each in repairs[:count]:
-                    if each.phase is Phase.GRANTED:
-                        self._displacement_times_s[each.channel.index] = now_s
-                    self.refuse_downstream(each, refusal)
+        candidates = sorted(self._list_displaceable(link, request), key=node.get_child_rank)
+        for count, candidate in enumerate(candidates, 1):
+            total_load = admission.add_load(total_load, candidate.load, -1)
+            if self._check_capacity(link, total_load, kind, excluded=candidates[:count]) is None:
+                for downstream in candidates[:count]:
+                    if downstream.phase is Phase.GRANTED:
+                        self._displacement_times_s[downstream.channel.index] = node.clock()
+                    self.refuse_downstream(downstream, refusal)
                 return
+
+    def _list_displaceable(self, link: OutgoingLink, request: Subscribe) -> list[Downstream]:
+        """A repair displaces the repairs of its failure. With a leader, only an epoch displaces other streams."""
+        node, now_s = self._node, self._node.clock()
+        priority = node.plan.directory.channels[request.channel].priority
+        children = [child for child in link.downstreams.values() if node.get_child_rank(child)[0] <= priority]
+        lower_children = [child for child in children if node.get_child_rank(child)[0] < priority]
+        if request.kind is not RequestKind.REPAIR:
+            return [] if node.has_leader else lower_children
+        min_time_s = now_s - RECOVERY_BOUND_S
+        repairs = [child for child in children if child.repair_time_s > min_time_s]
+        if any(child.repair_time_s < now_s - DISPLACEMENT_DURATION_S for child in repairs):
+            repairs = [child for child in repairs if child.phase is not Phase.GRANTED]
+        return [child for child in lower_children if child.repair_time_s > min_time_s or not node.has_leader] + [
+            child
+            for child in repairs
+            if node.get_child_rank(child)[0] == priority
+            and DISPLACEMENT_FACTOR * child.viewer_count < request.viewer_count
+        ]
 
     def _is_displaceable_after_grant(self, downstream: Downstream) -> bool:
         """Only the first repair of a recent loss is. New streams start on others, or restart their stall timeout."""
@@ -291,7 +312,10 @@ class DownstreamManager:
         deadlines_s = [each.deadline_s for each in downstream.requested_ranges if each.purpose is Purpose.LIVE]
         return min(deadlines_s, default=-math.inf) > now_s + REPAIR_DURATION_S - SUSPICION_TIMEOUT_S
 
-    def _check_capacity(self, link: OutgoingLink, total_load: Load, kind: RequestKind) -> Refusal | None:
+    def _check_capacity(
+        self, link: OutgoingLink, total_load: Load, kind: RequestKind, excluded: Iterable[Downstream] = ()
+    ) -> Refusal | None:
+        """`total_load` omits the link's subscriptions in `excluded`."""
         node, row, rate_kbps = self._node, link.row, total_load[0]
         if not admission.can_admit_load(row, total_load):
             required_kbps: float = admission.compute_link_requirement_kbps(row, total_load)
@@ -301,8 +325,11 @@ class DownstreamManager:
         else:
             # A repair uses the failure spare, not the join limit, until a later epoch has planned its load.
             planned_time_s = node.epoch_time_s - RECOVERY_BOUND_S
-            repairs = (each for each in link.downstreams.values() if each.repair_time_s > planned_time_s)
-            required_kbps, available_kbps = rate_kbps - sum(each.load[0] for each in repairs), row.join_limit_kbps
+            repair_kbps, excluded_kbps = (
+                sum(child.load[0] for child in children if child.repair_time_s > planned_time_s)
+                for children in (link.downstreams.values(), excluded)
+            )
+            required_kbps, available_kbps = rate_kbps - repair_kbps + excluded_kbps, row.join_limit_kbps
             if admission.is_within_join_limit(row, required_kbps):
                 return None
         name = f"link {node.plan.name}/{node.get_node_name(link.target)}"

@@ -15,6 +15,7 @@ from enum import Enum, auto
 
 from relaytree.node import timing
 from relaytree.node.core.buffers.ranges import OPEN_END
+from relaytree.node.core.links.measured_capacity import INITIAL_PROBE_SHARE
 from relaytree.node.core.state import MIN_UNPLANNED_DELAY_MS, IncomingLink, NodeState, Phase, Upstream
 from relaytree.node.core.subscriptions.missing_frames import is_frame_missing
 from relaytree.node.core.subscriptions.revocation import check_path_delay
@@ -44,7 +45,7 @@ def reserve_window(node: NodeState, upstream: Upstream, now_s: float) -> bool:
     link = upstream.link
     if link.move_window_time_s != now_s:
         link.move_window_time_s, link.move_window_kbps = now_s, _compute_window_kbps(link, now_s)
-    if link.move_window_kbps <= 0 and not _is_urgent(node, upstream, now_s):
+    if (link.move_window_kbps <= 0 or _exceeds_probe_share(upstream, now_s)) and not _is_urgent(node, upstream, now_s):
         return False
     link.move_window_kbps -= upstream.rate_kbps
     return True
@@ -112,6 +113,16 @@ def _is_urgent(node: NodeState, upstream: Upstream, now_s: float) -> bool:
         return True
     is_late = check_path_delay(node, channel, channel.excess_delay_ms) is not None
     return is_late or channel.is_path_slow(now_s) or is_frame_missing(channel, OPEN_END)
+
+
+def _exceeds_probe_share(upstream: Upstream, now_s: float) -> bool:
+    """Return whether the move must wait for another, because together they far exceed a measured capacity."""
+    if (capacity_kbps := upstream.link.capacity.measured.get_kbps(now_s)) == math.inf:
+        return False
+    others = [other for other in upstream.link.upstreams.values() if other.is_subscribed]
+    load_kbps = upstream.rate_kbps + sum(other.rate_kbps for other in others)
+    is_probing = any(other.phase is not Phase.GRANTED for other in others)
+    return is_probing and load_kbps > (1 + INITIAL_PROBE_SHARE) * capacity_kbps
 
 
 def _get_round_trip_s(link: IncomingLink) -> float:
