@@ -7,7 +7,7 @@ import numpy as np
 import pytest
 
 from relaytree.controller.frontend.update_builder import UpdateBuilder
-from relaytree.model.node_plan import NO_NODE, NodePlan
+from relaytree.model.node_plan import NO_NODE, NodePlan, decompress_update
 from relaytree.model.plan import compute_home_edges, create_empty_plan
 from relaytree.model.plan_delta import compute_delta, compute_snapshot, decode_delta, encode_delta
 from relaytree.model.reports import NodeReport
@@ -42,7 +42,7 @@ TOPOLOGY = Topology(
 
 def create_node_plan(builder: UpdateBuilder, node: int) -> NodePlan:
     node_plan = NodePlan(builder.plan.topology.nodes[node].name)
-    node_plan.apply_update(builder.create_update(node, None))
+    node_plan.apply_update(decompress_update(builder.create_update(node, None)))
     return node_plan
 
 
@@ -69,7 +69,7 @@ def test_nodes_learn_further_edges_of_growing_audience_and_their_removal():
     def list_edges_after(viewer_count: int, times_s: range) -> list[int]:
         for delta in report_audience(engine, home, {0: viewer_count}, times_s):
             builder.apply_delta(delta, "hash")
-            node_plan.apply_update(builder.create_update(5, node_plan.epoch))
+            node_plan.apply_update(decompress_update(builder.create_update(5, node_plan.epoch)))
         assert node_plan.list_viewer_edges(0) == create_node_plan(builder, 6).list_viewer_edges(0)
         return node_plan.list_viewer_edges(0)
 

@@ -16,7 +16,7 @@ async def test_urgent_updates_get_half_of_a_busy_event_loop(monkeypatch: pytest.
     clock, sender = SimpleNamespace(now_s=0.0), Distributor()
     monkeypatch.setattr(distributor, "time", SimpleNamespace(monotonic=lambda: clock.now_s))
 
-    def create_update(_node: int, _base_epoch: int, _accepts_compressed_site: bool) -> SimpleNamespace:
+    def create_update(_node: int, _base_epoch: int) -> SimpleNamespace:
         clock.now_s += SEND_DURATION_S
         return SimpleNamespace(epoch=2, base_epoch=1)
 

@@ -181,7 +181,8 @@ async def test_idle_node_sends_no_report(leader):
     assert len(leader.get_frontends(EDGE)) == 2
 
 
-async def test_node_that_stops_reading_skips_epochs_and_delays_no_other_node(leader):
+async def test_node_that_stops_reading_skips_epochs_and_delays_no_other_node(leader, monkeypatch):
+    monkeypatch.setattr("relaytree.controller.frontend.update_builder._MIN_COMPRESSED_ROUTE_BYTES", 1 << 30)
     node, connection = await leader.start_edge(), await leader.connect_as_node(OTHER_EDGE)
     connection.send(NodeHello(incarnation=1, epoch=1))
     for value in range(200):  # 32 MB for each node of the site.
@@ -230,13 +231,3 @@ async def test_malformed_input_closes_only_its_own_connection(leader):
     await leader.control_plane.wait_for_adoption(leader.plan.epoch)
     assert list(node.adoption_times_s) == [1, 2]
     assert loop_errors == []
-
-
-@pytest.mark.parametrize("reports_publishers", [True, False])
-async def test_reports_of_an_origin_that_cannot_list_publishers_are_marked(leader, reports_publishers):
-    connection = await leader.connect_as_node(ORIGIN)
-    connection.send(NodeHello(1, 1, reports_publishers=reports_publishers))
-    connection.send(SequencedReport(1, 1, NodeReport(ORIGIN, 1, 1, is_snapshot=True)))
-    report = await wait_until(lambda: leader.reports.reports.get(ORIGIN))
-    assert report.state.omits_publishers != reports_publishers
-    connection.close()

@@ -34,8 +34,8 @@ def assert_node_holds_plan(node_plan: NodePlan, plan: Plan) -> None:
 
 
 @settings(deadline=None, max_examples=40)
-@given(st.integers(0, 1 << 32))
-def test_update_from_any_earlier_base_gives_the_saved_plan(seed):
+@given(st.integers(0, 1 << 32), st.booleans())
+def test_update_from_any_earlier_base_gives_the_saved_plan(seed, is_compressed):
     """The base is any epoch that the node once held, as when the node's other frontend was faster."""
     plans, generator = create_random_plans(seed, 20), random.Random(seed)
     builder = UpdateBuilder(compute_snapshot(plans[1]), "hash")
@@ -44,10 +44,9 @@ def test_update_from_any_earlier_base_gives_the_saved_plan(seed):
     for base, plan in pairwise(plans[1:]):
         builder.apply_delta(compute_delta(base, plan), f"hash-{plan.epoch}")
         for node in generator.sample(range(len(node_plans)), 3):
-            may_compress = generator.random() < 0.5
-            with mock.patch.object(update_builder, "_MIN_COMPRESSED_ROUTE_BYTES", 0):
-                update = builder.create_update(node, generator.choice(adopted_epochs[node][-3:]), may_compress)
-            assert (update.site if may_compress else update.compressed_site) is None
+            with mock.patch.object(update_builder, "_MIN_COMPRESSED_ROUTE_BYTES", 0 if is_compressed else 1 << 30):
+                update = builder.create_update(node, generator.choice(adopted_epochs[node][-3:]))
+            assert (update.site if is_compressed else update.compressed_site) is None
             update = msgspec.msgpack.decode(msgspec.msgpack.encode(update), type=NodeUpdate)
             node_plans[node].apply_update(decompress_update(update))
             adopted_epochs[node].append(plan.epoch)

@@ -41,9 +41,7 @@ class NodeHello(_Message):
 
     incarnation: Counter
     epoch: Counter | None
-    accepts_compressed_site: bool = False  # See `NodeUpdate.compressed_site`, which earlier releases ignore.
     epoch_hash: Annotated[str, msgspec.Meta(max_length=64)] = ""  # Empty: unknown.
-    reports_publishers: bool = False  # False: an absent `NodeReport.published_channels` need not be empty.
     signed_credentials: SignedCredentials | None = None  # The latest that the node has received.
 
 

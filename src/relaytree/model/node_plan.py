@@ -110,7 +110,7 @@ class NodeUpdate(msgspec.Struct, frozen=True, omit_defaults=True, tag=True):
     origin_assignments: dict[int, OriginAssignment] = {}  # By channel. Only a snapshot deletes an entry.
     refusals: dict[int, Refusal | None] = {}  # By channel; None withdraws a refusal.
     origin_start: OriginStart | None = None  # Origins only; omitted if unchanged.
-    compressed_site: bytes | None = None  # Replaces a large `site`, if the node's hello allows that.
+    compressed_site: bytes | None = None  # Replaces a large `site`.
     is_drained: bool = False  # By the operator.
     is_origin_closed: bool = False  # See `Directives.closed_origins`.
     transferred_channels: tuple[int, ...] = ()  # A move of these may exceed the limit of its link.

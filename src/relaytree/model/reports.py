@@ -73,8 +73,6 @@ class NodeReport(msgspec.Struct, omit_defaults=True, tag=True, gc=False):
     published_channels: list[int] = []
     # Origins only: the other channels whose publisher is connected, and has not been idle for long enough to be absent.
     stalled_channels: tuple[int, ...] = ()
-    # Set by the frontend for an origin that may be of release 0.1.0, which has no `published_channels`.
-    omits_publishers: bool = False
     # Set by a planner whose log has skipped `epoch`.
     is_epoch_lost: bool = False
     # Origins only: the predecessor's last frame, by channel with a running switchover from or to the node.

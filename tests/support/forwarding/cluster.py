@@ -13,6 +13,7 @@ import numpy as np
 
 from relaytree.controller.frontend.update_builder import UpdateBuilder
 from relaytree.model.control_messages import REPORT_INTERVAL_S
+from relaytree.model.node_plan import decompress_update
 from relaytree.model.plan import create_empty_plan
 from relaytree.model.plan_delta import PlanDelta, compute_delta, compute_snapshot
 from relaytree.model.reports import NodeReport
@@ -209,7 +210,7 @@ class SimulatedCluster:
                 self.network.byte_auditor.set_reservation(*key, rate_kbps, self.network.now_s)
 
     def _send_update(self, process: Process) -> None:
-        update = self._builder.create_update(process.node, process.core.plan.epoch)
+        update = decompress_update(self._builder.create_update(process.node, process.core.plan.epoch))
 
         def adopt_update() -> None:
             if update.epoch > (process.core.plan.epoch or 0):

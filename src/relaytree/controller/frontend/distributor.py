@@ -28,7 +28,6 @@ class NodeSession:
     last_message_time_s: float
     node: int | None = None  # None until a saved topology has the node's name.
     round_trip_s: float | None = None
-    accepts_compressed_site: bool = False
     held_epoch: tuple[int, str] = (0, "")  # The epoch and the hash in the node's hello.
     has_received_update: bool = False
     sent_credentials: SignedCredentials | None = None
@@ -168,7 +167,7 @@ class Distributor:
         self._start_epochs.pop(session, None)
         is_base_valid = session.has_received_update or not session.held_epoch[1]
         base_epoch = session.epoch if is_base_valid or self.builder.has_recent_epoch(*session.held_epoch) else None
-        update = self.builder.create_update(session.node, base_epoch, session.accepts_compressed_site)
+        update = self.builder.create_update(session.node, base_epoch)
         if session.sent_credentials is not self.signed_credentials:
             update = replace(update, signed_credentials=self.signed_credentials)
             session.sent_credentials = self.signed_credentials

@@ -100,7 +100,6 @@ class Frontend:
         if not isinstance(hello, NodeHello):
             raise MessageError(f"the first message is {type(hello).__name__}; expected NodeHello")
         name, session = connection.peer.name, NodeSession(connection, hello.incarnation, hello.epoch, self._now_s)
-        session.accepts_compressed_site = hello.accepts_compressed_site
         session.held_epoch = hello.epoch or 0, hello.epoch_hash
         for link in self.links:
             link.pending.held_epochs.append(session.held_epoch)
@@ -116,9 +115,6 @@ class Frontend:
                 message = await connection.receive()
                 if connection.is_closed:
                     return  # The message was buffered, and another session may have the node by now.
-                if isinstance(message, SequencedReport) and not hello.reports_publishers:
-                    state = message.state
-                    state.omits_publishers = connection.peer.role == "origin" and not state.published_channels
                 self._handle_node_message(session, message)
         finally:
             self._remove_session(session)

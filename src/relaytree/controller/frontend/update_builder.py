@@ -89,7 +89,7 @@ class UpdateBuilder:
         credentials = self.plan.directives.credentials
         return NodeUpdate(self.plan.epoch, self.epoch_hash, None, directory, is_drained=True, credentials=credentials)
 
-    def create_update(self, node: int, base_epoch: int | None, may_compress: bool = False) -> NodeUpdate:
+    def create_update(self, node: int, base_epoch: int | None) -> NodeUpdate:
         """Return an update for a node that holds `base_epoch`. It is also valid for any later epoch of the node."""
         plan = self.plan
         has_directory = base_epoch is not None and self.has_directory(base_epoch)
@@ -100,7 +100,7 @@ class UpdateBuilder:
             history = None if base_epoch is None else list(islice(reversed(self._history), plan.epoch - base_epoch))
             changes = self._changes_by_base[base_epoch] = _Changes(plan, history)
         site = plan.topology.nodes[node].site
-        compressed_site = changes.get_compressed_site_update(site) if may_compress else None
+        compressed_site = changes.get_compressed_site_update(site)
         return NodeUpdate(
             epoch=plan.epoch,
             epoch_hash=self.epoch_hash,

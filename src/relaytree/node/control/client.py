@@ -177,9 +177,7 @@ class ControlClient:
         hello = NodeHello(
             self._node.incarnation,
             plan.epoch,
-            accepts_compressed_site=True,
             epoch_hash=plan.epoch_hash,
-            reports_publishers=True,
             signed_credentials=self._signed_credentials,
         )
         self._pool.send_request(session, encode_message(hello))
