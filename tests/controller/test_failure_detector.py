@@ -358,7 +358,7 @@ def create_follower_of_a_silent_site() -> Cluster:
     return cluster
 
 
-def test_new_leader_continues_the_investigation_that_it_began_during_the_election():
+def test_new_leader_continues_the_probe_round_that_it_began_during_the_election():
     cluster = create_follower_of_a_silent_site()
     cluster.run_for(0.5)
     cluster.assert_verdicts()

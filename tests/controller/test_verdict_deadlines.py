@@ -48,7 +48,7 @@ def test_long_timeouts_of_a_node_delay_no_verdict_on_its_trunk(seed):
     cluster.assert_verdicts(([], [(1, 2), (2, 1)]))
 
 
-def test_long_investigation_does_not_repeat_the_verdict_on_a_node_that_has_returned():
+def test_long_probe_round_does_not_repeat_the_verdict_on_a_node_that_has_returned():
     cluster = create_cluster_with_long_timeouts(seed=1)
     cluster.silent_nodes.update({SUSPECT, FLAPPING_NODE})
     cluster.detector.set_suspicions(SITE_2[0], [SUSPECT, FLAPPING_NODE])

@@ -86,13 +86,13 @@ def test_step_waits_for_a_verdict_across_a_long_trunk():
     schedule = Schedule()
     schedule.set_verdict_likely(True, SCAN_INTERVAL_S)
     # One more round trip carries the probe from the leader to the prober, and its result back.
-    investigation_duration_s = DATA_PROBE_TIMEOUT_S + (DATA_PROBE_ROUND_TRIP_COUNT + 1) * 0.06
-    assert not try_epoch(schedule, investigation_duration_s, Cause.BLOCKED)
-    schedule.set_verdict_likely(False, investigation_duration_s)
-    assert try_epoch(schedule, investigation_duration_s)
+    probe_round_duration_s = DATA_PROBE_TIMEOUT_S + (DATA_PROBE_ROUND_TRIP_COUNT + 1) * 0.06
+    assert not try_epoch(schedule, probe_round_duration_s, Cause.BLOCKED)
+    schedule.set_verdict_likely(False, probe_round_duration_s)
+    assert try_epoch(schedule, probe_round_duration_s)
 
 
-def test_continuous_investigations_do_not_stop_planning():
+def test_continuous_probe_rounds_do_not_stop_planning():
     schedule, results = Schedule(), []
     for time_s in (0, MAX_VERDICT_WAIT_S, MIN_VERDICT_WAIT_INTERVAL_S - 0.1, MIN_VERDICT_WAIT_INTERVAL_S):
         schedule.set_verdict_likely(True, time_s)

@@ -36,28 +36,28 @@ FOLLOWER_FALLBACK_TIMEOUT_S = 1.5 * PLANNER_HEARTBEAT_INTERVAL_S
 PING_TIMEOUT_S = 0.3
 DATA_PROBE_TIMEOUT_S = PING_TIMEOUT_S + 2 * TICK_INTERVAL_S
 SITE_PING_DELAY_S = PING_TIMEOUT_S / 4  # The time for a suspect's answer before the rest of its site is pinged.
-# After this time, an investigation with enough failed probes awaits no others. Later, a failover would end its streams.
+# After this time, a probe round with enough failed probes awaits no others. Later, a failover would end its streams.
 SLOW_PROBER_TIMEOUT_S = 1.5 * DATA_PROBE_TIMEOUT_S
-# The interval of return probes. An investigation that lasts longer will probably end in a verdict.
+# The interval of return probes. A probe round that lasts longer will probably end in a verdict.
 SCAN_INTERVAL_S = 4 * TICK_INTERVAL_S
-INVESTIGATION_INTERVAL_S = 2.5 * SCAN_INTERVAL_S  # Between the starts of two investigations of one site.
+PROBE_ROUND_INTERVAL_S = 2.5 * SCAN_INTERVAL_S  # Between the starts of two probe rounds of one site.
 RETURN_HOLD_S = 2 * SCAN_INTERVAL_S  # Probes that start this soon after a trunk's return cannot make it lost again.
-QUICK_RETURN_DURATION_S = 3 * INVESTIGATION_INTERVAL_S  # A return within this time of its verdict means overload.
-TIMEOUT_SCALE_HALF_LIFE_S = 40 * INVESTIGATION_INTERVAL_S
+QUICK_RETURN_DURATION_S = 3 * PROBE_ROUND_INTERVAL_S  # A return within this time of its verdict means overload.
+TIMEOUT_SCALE_HALF_LIFE_S = 40 * PROBE_ROUND_INTERVAL_S
 # No child reports the cut of an idle trunk, so each trunk is probed at this interval.
 TRUNK_CHECK_INTERVAL_S = 2 * REPORT_INTERVAL_S
 # No stream waits for that probe, and a trunk whose queue still lets live frames pass must not fail it.
 TRUNK_CHECK_TIMEOUT_S = 3 * DATA_PROBE_TIMEOUT_S
-# A node without a control connection for this long is investigated even if no child suspects it.
+# A node without a control connection for this long is probed even if no child suspects it.
 DISCONNECTION_TIMEOUT_S = 1.5 * REPORT_INTERVAL_S
 # The same for a node that never connected. It is long so that a starting cluster is planned as a whole.
 FIRST_CONNECTION_TIMEOUT_S = 60.0
-# A follower investigates while its leader has been silent for a time in this range.
+# A follower probes while its leader has been silent for a time in this range.
 MIN_LEADER_SILENCE_S, MAX_LEADER_SILENCE_S = ELECTION_TIMEOUT_S / 2, QUORUM_TIMEOUT_S
 # A frontend is cut off from the leader if a follower still hears that one, this long after the frontend last did.
 CUT_OFF_TIMEOUT_S = MIN_LEADER_SILENCE_S + 1.5 * PLANNER_HEARTBEAT_INTERVAL_S
 
 # An ordinary election ends before nodes are told that there is no leader, which would make them reconnect.
 assert ELECTION_TIMEOUT_S + MAX_ELECTION_JITTER_S < LEADER_SILENCE_TIMEOUT_S
-# A follower's investigation completes within its range.
+# A follower's probe round completes within its range.
 assert MIN_LEADER_SILENCE_S + SITE_PING_DELAY_S + 2 * PING_TIMEOUT_S < MAX_LEADER_SILENCE_S

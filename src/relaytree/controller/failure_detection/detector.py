@@ -1,6 +1,6 @@
 """Decides which nodes and trunks are lost. Sans-I/O; see journal/failure-detection.md.
 
-A suspicion only starts an *investigation* of the suspect's site. It pings the suspect through the frontends (and, if no
+A suspicion only starts an *probe round* of the suspect's site. It pings the suspect through the frontends (and, if no
 answer comes at once, the whole site), and lets the reporter probe the suspect's data address.
 No single broken path makes a node lost:
 
@@ -33,10 +33,10 @@ from relaytree.controller.timing import (
     DATA_PROBE_TIMEOUT_S,
     DISCONNECTION_TIMEOUT_S,
     FIRST_CONNECTION_TIMEOUT_S,
-    INVESTIGATION_INTERVAL_S,
     MAX_LEADER_SILENCE_S,
     MIN_LEADER_SILENCE_S,
     PING_TIMEOUT_S,
+    PROBE_ROUND_INTERVAL_S,
     QUICK_RETURN_DURATION_S,
     RETURN_HOLD_S,
     SCAN_INTERVAL_S,
@@ -49,7 +49,7 @@ from relaytree.model.control_messages import ProbeOutcome
 from relaytree.model.topology import Topology
 
 DATA_PROBE_ROUND_TRIP_COUNT = 3  # TCP, TLS and the probe itself.
-MAX_SUSPECTS_PER_INVESTIGATION = 4
+MAX_SUSPECTS_PER_PROBE_ROUND = 4
 EXTRA_WITNESS_COUNT = 3
 MAX_TRUNK_CHECKS_PER_SCAN = 10
 MAX_DETOUR_TRUNK_COUNT = 10
@@ -66,15 +66,15 @@ class _Case(NamedTuple):
     witness_probe: ProbeState | None  # To the suspect, along another trunk.
 
 
-class _InvestigationKey(NamedTuple):
-    """Suspects with long timeouts have a separate investigation, so that they delay no other verdict on their site."""
+class _ProbeRoundKey(NamedTuple):
+    """Suspects with long timeouts have a separate probe round, so that they delay no other verdict on their site."""
 
     site: int
     has_long_timeouts: bool
 
 
 @dataclass
-class _Investigation:
+class _ProbeRound:
     start_time_s: float
     pings: dict[int, ProbeState]
     cases: list[_Case]
@@ -117,9 +117,9 @@ class _Investigation:
 
 @dataclass
 class _FailoverCheck:
-    """Investigations of the trunks that a successor may require."""
+    """Probe rounds of the trunks that a successor may require."""
 
-    investigations: list[tuple[int, _Investigation]]  # With their source sites.
+    probe_rounds: list[tuple[int, _ProbeRound]]  # With their source sites.
     suspect: int | None  # The origin whose loss would cause the failover, or None once that has happened.
 
 
@@ -150,17 +150,17 @@ class FailureDetector:
         self._has_new_suspicion = False
         self._readdressed_nodes: set[int] = set()  # They listen on their old address until they restart.
         self._first_connection_deadlines_s: dict[int, float] = {}
-        self._investigations: dict[_InvestigationKey, _Investigation] = {}
-        self._next_investigation_times_s: dict[_InvestigationKey, float] = {}
-        # Pings with long timeouts that outlast their investigation, with the nodes of its verdict.
+        self._probe_rounds: dict[_ProbeRoundKey, _ProbeRound] = {}
+        self._next_probe_round_times_s: dict[_ProbeRoundKey, float] = {}
+        # Pings with long timeouts that outlast their probe round, with the nodes of its verdict.
         self._pending_site_pings: dict[ProbeState, set[int]] = {}
         self._return_pings: dict[int, ProbeState] = {}
         self._return_probes: dict[tuple[SitePair, float], ProbeState] = {}  # By trunk and timeout.
-        # By (the peer's site, the prober's site): a check's first probe, and the investigation after its failure.
+        # By (the peer's site, the prober's site): a check's first probe, and the probe round after its failure.
         self._check_probes: dict[SitePair, ProbeState] = {}
-        self._check_investigations: dict[SitePair, _Investigation] = {}
-        # By suspected trunk: the investigations of the trunks that its repair may use, with their source sites.
-        self._detour_checks: dict[SitePair, list[tuple[int, _Investigation]]] = {}
+        self._check_probe_rounds: dict[SitePair, _ProbeRound] = {}
+        # By suspected trunk: the probe rounds of the trunks that its repair may use, with their source sites.
+        self._detour_checks: dict[SitePair, list[tuple[int, _ProbeRound]]] = {}
         self._failover_checks: dict[int, _FailoverCheck] = {}  # By the successor's site.
         self._other_origins: dict[int, set[int]] = {}  # By origin: those that share a channel with it.
         self._unchecked_trunks: list[SitePair] = []  # The rest of the current round.
@@ -181,7 +181,7 @@ class FailureDetector:
             if old.address != new.address:
                 self._readdressed_nodes.add(node)
         self._topology = topology
-        self._unchecked_trunks, self._check_probes, self._check_investigations = [], {}, {}
+        self._unchecked_trunks, self._check_probes, self._check_probe_rounds = [], {}, {}
         self._detour_checks, self._failover_checks, self._other_origins = {}, {}, {}
         for channel in topology.channels:
             if channel.backup_origin is not None and not channel.is_removed:
@@ -207,7 +207,7 @@ class FailureDetector:
         self.lost_trunks = frozenset(trunk for trunk in trunks if trunk in self._trunk_delays_s)
 
     def record_cut_sites(self, reporter: int, site_names: Collection[str], now_s: float) -> None:
-        """These trunks become lost without an investigation, unless a probe has crossed them recently."""
+        """These trunks become lost without a probe round, unless a probe has crossed them recently."""
         if reporter < len(self._topology.nodes):
             site = self._topology.nodes[reporter].site
             for neighbor in self._neighbor_sites[site]:
@@ -225,15 +225,15 @@ class FailureDetector:
             self._suspicions.pop(reporter, None)
 
     def is_verdict_likely(self, now_s: float) -> bool:
-        """Return whether an investigation is waiting for probes that a healthy path would have answered."""
-        return any(now_s - running.start_time_s >= SCAN_INTERVAL_S for running in self._investigations.values())
+        """Return whether a probe round is waiting for probes that a healthy path would have answered."""
+        return any(now_s - running.start_time_s >= SCAN_INTERVAL_S for running in self._probe_rounds.values())
 
     def advance_as_follower(
         self, lost_nodes: frozenset[int], lost_trunks: frozenset[SitePair], leader_silence_s: float, now_s: float
     ) -> None:
-        """Keep the saved epoch's verdicts, but investigate during an election: the leader's whole site may be lost.
+        """Keep the saved epoch's verdicts, but probe during an election: the leader's whole site may be lost.
 
-        A new leader continues the running investigations, so its evidence is no older than any other leader's.
+        A new leader continues the running probe rounds, so its evidence is no older than any other leader's.
         """
         self.successor_checks.clear_results(now_s)
         if MIN_LEADER_SILENCE_S <= leader_silence_s <= MAX_LEADER_SILENCE_S:
@@ -241,14 +241,14 @@ class FailureDetector:
             self.advance_probes(now_s)
             self.set_lost(lost_nodes, lost_trunks)
         else:
-            for probes in (self._investigations, self._pending_site_pings, self._return_pings, self._return_probes):
+            for probes in (self._probe_rounds, self._pending_site_pings, self._return_pings, self._return_probes):
                 probes.clear()
             self._partitions.clear_verdicts()
             self.crash_checks.check_nodes(frozenset(), now_s)
             self._detour_checks.clear()
             self._failover_checks.clear()
             self._check_probes.clear()
-            self._check_investigations.clear()
+            self._check_probe_rounds.clear()
 
     def advance_probes(self, now_s: float) -> None:
         """Evaluate complete probes and start new ones."""
@@ -259,23 +259,23 @@ class FailureDetector:
         for node in filter(self._router.is_connected, self.lost_nodes - self._return_pings.keys()):
             self._return_pings[node] = self._start_ping(node, now_s)
         self._evaluate_pending_site_pings(now_s)
-        for key, investigation in list(self._investigations.items()):
+        for key, probe_round in list(self._probe_rounds.items()):
             site = key.site
-            if investigation.is_site_ping_due(now_s):
-                investigation.is_site_pinged = True
-                investigation.extra_probes = self._start_extra_probes(site, list(investigation.pings), now_s)
-                nodes = [node for node in self._site_nodes[site] if node not in investigation.pings]
-                investigation.pings |= {
+            if probe_round.is_site_ping_due(now_s):
+                probe_round.is_site_pinged = True
+                probe_round.extra_probes = self._start_extra_probes(site, list(probe_round.pings), now_s)
+                nodes = [node for node in self._site_nodes[site] if node not in probe_round.pings]
+                probe_round.pings |= {
                     node: self._start_ping(node, now_s) for node in filter(self._is_in_service, nodes)
                 }
                 if not key.has_long_timeouts:
-                    investigation.unawaited_nodes = frozenset(filter(self._scales.has_long_timeouts, nodes))
-            self._start_detour_checks(site, investigation, now_s)
-            self._start_failover_checks(investigation, now_s)
-            self._evaluate_trunks(site, investigation, now_s)
-            failed_suspects = self._find_failed_suspects(site, investigation, now_s)
-            if investigation.is_complete_without(failed_suspects):
-                self._evaluate_nodes(self._investigations.pop(key), failed_suspects, now_s)
+                    probe_round.unawaited_nodes = frozenset(filter(self._scales.has_long_timeouts, nodes))
+            self._start_detour_checks(site, probe_round, now_s)
+            self._start_failover_checks(probe_round, now_s)
+            self._evaluate_trunks(site, probe_round, now_s)
+            failed_suspects = self._find_failed_suspects(site, probe_round, now_s)
+            if probe_round.is_complete_without(failed_suspects):
+                self._evaluate_nodes(self._probe_rounds.pop(key), failed_suspects, now_s)
         self._evaluate_detour_checks(now_s)
         self._evaluate_failover_checks(now_s)
         is_scan_due = now_s >= self._next_scan_time_s
@@ -288,7 +288,7 @@ class FailureDetector:
             self.crash_checks.check_nodes(set(filterfalse(self._router.is_connected, self.lost_nodes)), now_s)
         if is_scan_due or self._has_new_suspicion:
             self._has_new_suspicion = False
-            self._start_investigations(now_s)
+            self._start_probe_rounds(now_s)
             self._partitions.start_checks(self._list_local_suspicions(), now_s)
 
     def _list_local_suspicions(self) -> list[tuple[int, int]]:
@@ -315,40 +315,40 @@ class FailureDetector:
             elif self.lost_trunks.isdisjoint({trunk, trunk[::-1]}):
                 self.set_lost(self.lost_nodes, self.lost_trunks | {trunk, trunk[::-1]})
 
-    def _start_investigations(self, now_s: float) -> None:
+    def _start_probe_rounds(self, now_s: float) -> None:
         nodes = self._topology.nodes
         # By the suspect's key: one reporter, or None, for each (suspect, reporter's site).
-        candidates: dict[_InvestigationKey, dict[tuple[int, int], int | None]] = {}
+        candidates: dict[_ProbeRoundKey, dict[tuple[int, int], int | None]] = {}
         for reporter, sources in self._suspicions.items():
             if self._is_available(reporter):
                 reporter_site = nodes[reporter].site
                 for source in filter(self._is_in_service, sources):
                     if (nodes[source].site, reporter_site) not in self.lost_trunks:
-                        suspects = candidates.setdefault(self._get_investigation_key(source), {})
+                        suspects = candidates.setdefault(self._get_probe_round_key(source), {})
                         # A random choice, so that one unresponsive reporter cannot block a verdict.
                         if (source, reporter_site) not in suspects or self._random.random() < 0.5:
                             suspects[source, reporter_site] = reporter
         for node in filter(self._is_in_service, self._find_disconnected_nodes(now_s)):
-            suspects = candidates.setdefault(self._get_investigation_key(node), {})
-            if len(suspects) < MAX_SUSPECTS_PER_INVESTIGATION:
+            suspects = candidates.setdefault(self._get_probe_round_key(node), {})
+            if len(suspects) < MAX_SUSPECTS_PER_PROBE_ROUND:
                 suspects.setdefault((node, nodes[node].site), None)
         suspected_keys = set(candidates)
         # An origin without viewers has no child to suspect it. Its whole site may be silent, so another site probes it.
         for node in filter(self._is_in_service, self.successor_checks.list_silent_origins()):
-            suspects = candidates.setdefault(self._get_investigation_key(node), {})
-            if len(suspects) < MAX_SUSPECTS_PER_INVESTIGATION and all(source != node for source, _ in suspects):
+            suspects = candidates.setdefault(self._get_probe_round_key(node), {})
+            if len(suspects) < MAX_SUSPECTS_PER_PROBE_ROUND and all(source != node for source, _ in suspects):
                 suspects[node, nodes[node].site] = self._choose_remote_witness(node)
         for key, suspects in candidates.items():
-            if key not in self._investigations and now_s >= self._next_investigation_times_s.get(key, 0.0):
-                self._next_investigation_times_s[key] = now_s + INVESTIGATION_INTERVAL_S * self.timeout_scale
+            if key not in self._probe_rounds and now_s >= self._next_probe_round_times_s.get(key, 0.0):
+                self._next_probe_round_times_s[key] = now_s + PROBE_ROUND_INTERVAL_S * self.timeout_scale
                 pairs = [(source, reporter) for (source, _), reporter in suspects.items()]
-                self._start_investigation(key, pairs, key not in suspected_keys, now_s)
+                self._start_probe_round(key, pairs, key not in suspected_keys, now_s)
 
-    def _get_investigation_key(self, node: int) -> _InvestigationKey:
-        return _InvestigationKey(self._topology.nodes[node].site, self._scales.has_long_timeouts(node))
+    def _get_probe_round_key(self, node: int) -> _ProbeRoundKey:
+        return _ProbeRoundKey(self._topology.nodes[node].site, self._scales.has_long_timeouts(node))
 
-    def _is_site_investigated(self, site: int) -> bool:
-        return any(key.site == site for key in self._investigations)
+    def _has_site_probe_round(self, site: int) -> bool:
+        return any(key.site == site for key in self._probe_rounds)
 
     def _find_disconnected_nodes(self, now_s: float) -> list[int]:
         router, deadlines_s = self._router, self._first_connection_deadlines_s
@@ -362,11 +362,11 @@ class FailureDetector:
             *(node for node, deadline_s in deadlines_s.items() if deadline_s <= now_s),
         ]
 
-    def _start_investigation(
-        self, key: _InvestigationKey, suspects: list[tuple[int, int | None]], is_idle_origin_check: bool, now_s: float
+    def _start_probe_round(
+        self, key: _ProbeRoundKey, suspects: list[tuple[int, int | None]], is_idle_origin_check: bool, now_s: float
     ) -> None:
         cases, pings = [], {}
-        for suspect, reporter in self._random.sample(suspects, min(len(suspects), MAX_SUSPECTS_PER_INVESTIGATION)):
+        for suspect, reporter in self._random.sample(suspects, min(len(suspects), MAX_SUSPECTS_PER_PROBE_ROUND)):
             prober = self._choose_witness(key.site, excluded_site=None) if reporter is None else reporter
             if prober is not None:
                 cases.append(self._start_case(prober, suspect, now_s))
@@ -374,7 +374,7 @@ class FailureDetector:
         if cases:
             probers = {probe.node for case in cases for probe in case[1:] if probe is not None} - pings.keys()
             prober_pings = [self._start_ping(prober, now_s) for prober in sorted(probers)]
-            self._investigations[key] = _Investigation(now_s, pings, cases, prober_pings, [], is_idle_origin_check)
+            self._probe_rounds[key] = _ProbeRound(now_s, pings, cases, prober_pings, [], is_idle_origin_check)
 
     def _start_case(self, prober: int, suspect: int, now_s: float, timeout_s: float = DATA_PROBE_TIMEOUT_S) -> _Case:
         start_probe = partial(self._start_data_probe, now_s=now_s, timeout_s=timeout_s)
@@ -397,61 +397,61 @@ class FailureDetector:
         witnesses = [node for node in map(self._choose_node, sites) if node is not None]
         return [self._start_data_probe(witness, suspect, now_s) for witness in witnesses for suspect in suspects]
 
-    def _evaluate_trunks(self, site: int, investigation: _Investigation, now_s: float) -> None:
+    def _evaluate_trunks(self, site: int, probe_round: _ProbeRound, now_s: float) -> None:
         """Two failed probes of a serving suspect decide, so the verdict waits for no distant witness or other ping."""
-        for probe, trunk_probe, _ in investigation.cases:
+        for probe, trunk_probe, _ in probe_round.cases:
             if probe.outcome != ProbeOutcome.FAILURE or probe.peer is None or trunk_probe is None:
                 continue
             trunk = site, self._topology.nodes[probe.node].site
             is_cut = trunk_probe.outcome != _SUCCESS and (
-                trunk_probe.outcome == ProbeOutcome.FAILURE or investigation.is_complete
+                trunk_probe.outcome == ProbeOutcome.FAILURE or probe_round.is_complete
             )
-            ping = investigation.pings[probe.peer]
-            is_serving = ping.outcome == _SUCCESS or probe.peer in investigation.get_reached_nodes()
-            has_returned = self._trunk_return_times_s.get(trunk, -math.inf) >= investigation.start_time_s
+            ping = probe_round.pings[probe.peer]
+            is_serving = ping.outcome == _SUCCESS or probe.peer in probe_round.get_reached_nodes()
+            has_returned = self._trunk_return_times_s.get(trunk, -math.inf) >= probe_round.start_time_s
             new_trunks = (self._trunk_delays_s.keys() & {trunk, trunk[::-1]}) - self.lost_trunks
             if is_cut and is_serving and new_trunks and not has_returned:
                 self._scales.record_verdict({trunk, trunk[::-1]}, now_s)
                 self.lost_trunks |= new_trunks
 
-    def _find_failed_suspects(self, site: int, investigation: _Investigation, now_s: float) -> set[int | None]:
+    def _find_failed_suspects(self, site: int, probe_round: _ProbeRound, now_s: float) -> set[int | None]:
         """Return those for which no distant or recently stalled prober is awaited, because others have failed.
 
         That takes a probe inside `site`, or probes from two sites, or from the only site that probes. A site that
         receives frames from the suspect and reports no silence is always awaited.
         """
-        if now_s < investigation.start_time_s + SLOW_PROBER_TIMEOUT_S:
+        if now_s < probe_round.start_time_s + SLOW_PROBER_TIMEOUT_S:
             return set()
-        nodes, probes = self._topology.nodes, (*investigation.get_data_probes(), *investigation.extra_probes)
+        nodes, probes = self._topology.nodes, (*probe_round.get_data_probes(), *probe_round.extra_probes)
         failed_suspects: set[int | None] = set()
-        for suspect in {case.probe.peer for case in investigation.cases} - investigation.get_reached_nodes():
+        for suspect in {case.probe.peer for case in probe_round.cases} - probe_round.get_reached_nodes():
             outcomes = [(nodes[probe.node].site, probe.outcome) for probe in probes if probe.peer == suspect]
             failed_sites = {prober_site for prober_site, outcome in outcomes if outcome == ProbeOutcome.FAILURE}
             if suspect is not None and (site in failed_sites or len(failed_sites) >= min(2, len(dict(outcomes)))):
                 pending_sites = {prober_site for prober_site, _ in outcomes} - failed_sites
-                if not any(self._is_receiving(investigation, suspect, each) for each in pending_sites):
+                if not any(self._is_receiving(probe_round, suspect, each) for each in pending_sites):
                     failed_suspects.add(suspect)
         return failed_suspects
 
-    def _is_receiving(self, investigation: _Investigation, suspect: int, site: int) -> bool:
+    def _is_receiving(self, probe_round: _ProbeRound, suspect: int, site: int) -> bool:
         if any(suspect in self._suspicions.get(node, ()) for node in self._site_nodes[site]):
             return False
-        if (suspect, site) not in investigation.child_sites:
-            investigation.child_sites[suspect, site] = self.has_child_in_site(suspect, site)
-        return investigation.child_sites[suspect, site]
+        if (suspect, site) not in probe_round.child_sites:
+            probe_round.child_sites[suspect, site] = self.has_child_in_site(suspect, site)
+        return probe_round.child_sites[suspect, site]
 
-    def _evaluate_nodes(self, investigation: _Investigation, failed_suspects: set[int | None], now_s: float) -> None:
-        failed_peers = {case.probe.peer for case in investigation.cases if case.probe.outcome == ProbeOutcome.FAILURE}
+    def _evaluate_nodes(self, probe_round: _ProbeRound, failed_suspects: set[int | None], now_s: float) -> None:
+        failed_peers = {case.probe.peer for case in probe_round.cases if case.probe.outcome == ProbeOutcome.FAILURE}
         failed_peers |= failed_suspects
-        reached_nodes, closed_nodes = investigation.get_reached_nodes(), self._router.closed_nodes
-        reached_nodes |= investigation.returned_nodes
-        pings = {node: ping for node, ping in investigation.pings.items() if node not in reached_nodes}
+        reached_nodes, closed_nodes = probe_round.get_reached_nodes(), self._router.closed_nodes
+        reached_nodes |= probe_round.returned_nodes
+        pings = {node: ping for node, ping in probe_round.pings.items() if node not in reached_nodes}
         outcomes = {node: ping.outcome for node, ping in pings.items() if ping.is_complete}
         lost_nodes = {node for node in outcomes if node in failed_peers and outcomes[node] not in _ANSWERED_OUTCOMES}
         if lost_nodes:
             lost_nodes |= {node for node in outcomes if outcomes[node] == ProbeOutcome.NO_ANSWER}
             lost_nodes |= outcomes.keys() & closed_nodes
-            self._record_lost_nodes(lost_nodes, now_s, may_be_premature=not investigation.is_idle_origin_check)
+            self._record_lost_nodes(lost_nodes, now_s, may_be_premature=not probe_round.is_idle_origin_check)
             self._pending_site_pings |= {ping: lost_nodes for ping in pings.values() if not ping.is_complete}
 
     def _evaluate_pending_site_pings(self, now_s: float) -> None:
@@ -472,7 +472,7 @@ class FailureDetector:
             self._unchecked_trunks = sorted({(min(trunk), max(trunk)) for trunk in self._trunk_delays_s})
         trunks = self._unchecked_trunks[:MAX_TRUNK_CHECKS_PER_SCAN]
         del self._unchecked_trunks[:MAX_TRUNK_CHECKS_PER_SCAN]
-        skipped_trunks = {*self.lost_trunks, *self._check_probes, *self._check_investigations}
+        skipped_trunks = {*self.lost_trunks, *self._check_probes, *self._check_probe_rounds}
         for trunk in trunks:
             if skipped_trunks.isdisjoint({trunk, trunk[::-1]}):
                 self._start_trunk_check(trunk, now_s)
@@ -498,26 +498,26 @@ class FailureDetector:
             elif probe.outcome == ProbeOutcome.FAILURE and probe.peer is not None:
                 case = self._start_case(probe.node, probe.peer, now_s, TRUNK_CHECK_TIMEOUT_S)
                 pings = {probe.peer: self._start_ping(probe.peer, now_s)}
-                self._check_investigations[trunk] = _Investigation(now_s, pings, [case], [], [])
-        for trunk in [trunk for trunk, each in self._check_investigations.items() if each.is_complete]:
-            self._evaluate_trunks(trunk[0], self._check_investigations.pop(trunk), now_s)
+                self._check_probe_rounds[trunk] = _ProbeRound(now_s, pings, [case], [], [])
+        for trunk in [trunk for trunk, each in self._check_probe_rounds.items() if each.is_complete]:
+            self._evaluate_trunks(trunk[0], self._check_probe_rounds.pop(trunk), now_s)
 
-    def _start_detour_checks(self, site: int, investigation: _Investigation, now_s: float) -> None:
+    def _start_detour_checks(self, site: int, probe_round: _ProbeRound, now_s: float) -> None:
         """Probe the trunks toward a reporter whose trunk seems cut, because no time is left for a second repair."""
-        for probe, trunk_probe, _ in investigation.cases:
+        for probe, trunk_probe, _ in probe_round.cases:
             trunk = site, self._topology.nodes[probe.node].site
             if trunk_probe is None or probe.peer is None or trunk in self._detour_checks or trunk in self.lost_trunks:
                 continue
             # A probe takes two round trips.
-            is_overdue = now_s >= investigation.start_time_s + SCAN_INTERVAL_S + 4 * self._trunk_delays_s.get(trunk, 0)
-            is_serving = investigation.pings[probe.peer].outcome == _SUCCESS
+            is_overdue = now_s >= probe_round.start_time_s + SCAN_INTERVAL_S + 4 * self._trunk_delays_s.get(trunk, 0)
+            is_serving = probe_round.pings[probe.peer].outcome == _SUCCESS
             if is_overdue and is_serving and _SUCCESS not in (probe.outcome, trunk_probe.outcome):
                 checks = self._detour_checks[trunk] = []
                 for source_site, target_site in self._list_detour_trunks(trunk):
                     peer, prober = self._choose_node(source_site), self._choose_node(target_site)
                     if peer is not None and prober is not None:
                         pings, case = {peer: self._start_ping(peer, now_s)}, self._start_case(prober, peer, now_s)
-                        checks.append((source_site, _Investigation(now_s, pings, [case], [], [])))
+                        checks.append((source_site, _ProbeRound(now_s, pings, [case], [], [])))
 
     def _list_detour_trunks(self, trunk: SitePair) -> list[SitePair]:
         """Return the first trunks of a breadth-first search backward from the target of `trunk`."""
@@ -534,16 +534,16 @@ class FailureDetector:
         """They count only beside the suspected trunk's verdict and a working trunk, which rule out a general stall."""
         for trunk, checks in list(self._detour_checks.items()):
             if trunk in self.lost_trunks and any(each.cases[0].probe.outcome == _SUCCESS for _, each in checks):
-                for site, investigation in checks:
-                    self._evaluate_trunks(site, investigation, now_s)
-            is_decided = trunk in self.lost_trunks or not self._is_site_investigated(trunk[0])
+                for site, probe_round in checks:
+                    self._evaluate_trunks(site, probe_round, now_s)
+            is_decided = trunk in self.lost_trunks or not self._has_site_probe_round(trunk[0])
             if is_decided and all(each.is_complete for _, each in checks):
                 del self._detour_checks[trunk]
 
-    def _start_failover_checks(self, investigation: _Investigation, now_s: float) -> None:
-        if now_s >= investigation.start_time_s + SCAN_INTERVAL_S:
-            for suspect in (investigation.pings.keys() & self._other_origins.keys()) - self.lost_nodes:
-                if investigation.pings[suspect].outcome not in _ANSWERED_OUTCOMES:
+    def _start_failover_checks(self, probe_round: _ProbeRound, now_s: float) -> None:
+        if now_s >= probe_round.start_time_s + SCAN_INTERVAL_S:
+            for suspect in (probe_round.pings.keys() & self._other_origins.keys()) - self.lost_nodes:
+                if probe_round.pings[suspect].outcome not in _ANSWERED_OUTCOMES:
                     for successor in self._other_origins[suspect]:
                         self.check_successor_trunks(successor, now_s, suspect)
 
@@ -557,25 +557,25 @@ class FailureDetector:
             if suspect is None:
                 self._failover_checks[site].suspect = None
         elif self._is_available(successor):
-            peers, pings, investigations = {site: successor}, dict[int, ProbeState](), []
+            peers, pings, probe_rounds = {site: successor}, dict[int, ProbeState](), []
             for source_site, target_site in list_failover_trunks(self._topology, site, self.lost_trunks):
                 peer, prober = peers.get(source_site, self._choose_node(source_site)), self._choose_node(target_site)
                 if peer is not None and prober is not None:
                     if peer not in pings:
                         peers[source_site], pings[peer] = peer, self._start_ping(peer, now_s)
                     case = self._start_case(prober, peer, now_s)
-                    investigations.append((source_site, _Investigation(now_s, {peer: pings[peer]}, [case], [], [])))
-            self._failover_checks[site] = _FailoverCheck(investigations, suspect)
+                    probe_rounds.append((source_site, _ProbeRound(now_s, {peer: pings[peer]}, [case], [], [])))
+            self._failover_checks[site] = _FailoverCheck(probe_rounds, suspect)
 
     def _evaluate_failover_checks(self, now_s: float) -> None:
         """They count only beside the failover and a working trunk, which rule out a general stall."""
         for site, check in list(self._failover_checks.items()):
             suspect = None if check.suspect in self.lost_nodes else check.suspect
-            if suspect is None and any(each.cases[0].probe.outcome == _SUCCESS for _, each in check.investigations):
-                for source_site, investigation in check.investigations:
-                    self._evaluate_trunks(source_site, investigation, now_s)
-            is_decided = suspect is None or not self._is_site_investigated(self._topology.nodes[suspect].site)
-            if is_decided and all(each.is_complete for _, each in check.investigations):
+            if suspect is None and any(each.cases[0].probe.outcome == _SUCCESS for _, each in check.probe_rounds):
+                for source_site, probe_round in check.probe_rounds:
+                    self._evaluate_trunks(source_site, probe_round, now_s)
+            is_decided = suspect is None or not self._has_site_probe_round(self._topology.nodes[suspect].site)
+            if is_decided and all(each.is_complete for _, each in check.probe_rounds):
                 del self._failover_checks[site]
 
     def _start_return_probes(self, now_s: float) -> None:
@@ -591,8 +591,8 @@ class FailureDetector:
             if self._return_pings.pop(node).outcome in _ANSWERED_OUTCOMES:
                 self.lost_nodes -= {node}
                 self._scales.record_return(node, now_s)
-                for investigation in self._investigations.values():
-                    investigation.returned_nodes.add(node)
+                for probe_round in self._probe_rounds.values():
+                    probe_round.returned_nodes.add(node)
                 for ping in [ping for ping in self._pending_site_pings if ping.node == node]:
                     del self._pending_site_pings[ping]
         for trunk, timeout_s in [key for key, probe in self._return_probes.items() if probe.is_complete]:

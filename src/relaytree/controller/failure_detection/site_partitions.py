@@ -7,7 +7,7 @@ from collections.abc import Callable, Iterable
 from typing import NamedTuple
 
 from relaytree.controller.failure_detection.probe_router import ProbeState
-from relaytree.controller.timing import INVESTIGATION_INTERVAL_S
+from relaytree.controller.timing import PROBE_ROUND_INTERVAL_S
 from relaytree.model.control_messages import ProbeOutcome
 
 MAX_CHECK_COUNT = 16
@@ -58,5 +58,5 @@ class SitePartitions:
             elif probe.outcome == ProbeOutcome.FAILURE and witness_outcomes == {ProbeOutcome.SUCCESS}:
                 self.unreachable_parents[edge] = parent
             is_complete = all(each.is_complete for each in (probe, *witness_probes))
-            if is_complete and now_s >= start_time_s + INVESTIGATION_INTERVAL_S:
+            if is_complete and now_s >= start_time_s + PROBE_ROUND_INTERVAL_S:
                 del self._checks[edge]

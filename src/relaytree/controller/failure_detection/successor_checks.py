@@ -1,6 +1,6 @@
 """Tests the origins that stand by, and the trunks that a switchover will use, because no child would suspect them.
 
-The results delay a change of origin or start an investigation, but make nothing lost. Sans-I/O.
+The results delay a change of origin or start a probe round, but make nothing lost. Sans-I/O.
 """
 
 import math

@@ -328,7 +328,7 @@ class ControlClient:
         if peer is None:
             send_result(self._node.plan.epoch is not None)
         elif peer < self.get_node_count():
-            # An investigation must not wait for the longer timeout of a routine check.
+            # A probe round must not wait for the longer timeout of a routine check.
             if (key := (peer, probe.timeout_s)) not in self._peer_probes:
                 self._peer_probes[key] = self._tasks.create_task(self._node.probe_peer(peer, probe.timeout_s))
                 self._loop.call_later(PROBE_SHARING_DURATION_S, self._peer_probes.pop, key)

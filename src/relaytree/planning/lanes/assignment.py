@@ -10,7 +10,7 @@ from relaytree.planning.tables.state import Positions, Rates, Records, entry_ker
 
 
 @entry_kernel
-def _deal_channels(
+def _assign_channels(
     channels: Records,
     order: Positions,
     edge_shares: Rates,
@@ -53,7 +53,7 @@ def assign_lanes(network: Network, demand: LaneDemand, lane_count: int, origin_l
     site_sizes = np.diff(state.site_offsets).astype(np.float64)
     order = np.lexsort((-demand.channel_kbps, -(demand.edge_shares @ site_sizes.astype(np.float32))))
     sums = np.zeros(is_allowed.shape), np.zeros((lane_count, len(site_sizes)))
-    _deal_channels(
+    _assign_channels(
         state.channels, order, demand.edge_shares, site_sizes, is_allowed, *sums, demand.channel_kbps.max(initial=0)
     )
 
