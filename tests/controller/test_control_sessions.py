@@ -61,7 +61,8 @@ class Network:
         if endpoint.site in self.silent_sites:
             await asyncio.sleep(timeout_s)
             raise TimeoutError
-        await asyncio.wait_for(asyncio.sleep(self._handshake_duration_s), timeout_s)
+        async with asyncio.timeout(timeout_s):
+            await asyncio.sleep(self._handshake_duration_s)
         return ScriptedConnection(self, endpoint.site)
 
     def handle_connection(self, session) -> None:
