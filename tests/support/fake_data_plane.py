@@ -81,9 +81,6 @@ class FakeDataPlane:
     def is_ready(self) -> bool:
         return self.plan.epoch is not None
 
-    def has_leader_contact(self) -> bool:
-        return True
-
     def is_draining(self) -> bool:
         return self.plan.is_drained
 

@@ -150,9 +150,6 @@ class DataPlane(Protocol):
     def is_draining(self) -> bool:
         """Return whether the operator has drained the node, or it is stopping."""
 
-    def has_leader_contact(self) -> bool:
-        """Return whether a leading planner is reachable, so that the adopted epoch is recent."""
-
     def get_status(self) -> NodeStatus: ...
 
     def set_viewer_load(self, load: ViewerLoad) -> None:

@@ -61,7 +61,6 @@ async def serve_node(options: ProcessOptions, event_log: EventLog) -> None:
             options,
             api.take_delay_histogram,
             peers,
-            node.set_leader_check,
             api.complete_report,
             api.confirmations,
         )

@@ -78,7 +78,6 @@ async def run_control_connection(
     options: ProcessOptions,
     take_delay_histogram: Callable[[], list[int]] = list,
     peers: PeerService | None = None,
-    set_leader_check: Callable[[Callable[[], bool]], None] = lambda _check: None,
     complete_report: Callable[[NodeReport], None] = lambda _report: None,
     confirmations: EpochConfirmations | None = None,
 ) -> None:
@@ -103,7 +102,6 @@ async def run_control_connection(
         client.confirmations, confirmations.send_request = confirmations, client.send_confirmation_request
     if peers is not None and tunnels is not None:
         peers.handlers[TunnelRequest] = partial(tunnels.serve_tunnel, find_current_route)
-    set_leader_check(client.has_responsive_leader)
     await client.run()
 
 
@@ -129,7 +127,6 @@ class ControlClient:
             None if tunnels is None else partial(self._open_tunnel, tunnels, {each.site for each in frontends})
         )
         self._pool = SessionPool(node.plan.name, site, frontends, connect_frontend, self, open_tunnel)
-        self.has_responsive_leader = self._pool.has_responsive_leader
         self.complete_report: Callable[[NodeReport], None] = lambda _report: None
         self.confirmations = EpochConfirmations(lambda: node.plan.epoch)
         self._loop = asyncio.get_running_loop()
