@@ -263,9 +263,11 @@ class ControlClient:
                 self._send_report(is_snapshot=False)
 
         expiry_s = self._loop.time() + PARENT_TIMEOUT_S
-        sites = tunnels.select_pinged_sites(frontend_sites) if is_cut_off else set()
+        host_delay_s = self._pool.host_delay_s  # On a saturated host, a missed ping is no evidence of a cut.
+        is_pinging = is_cut_off and host_delay_s < 2 * RESPONSE_CHECK_INTERVAL_S
+        sites = tunnels.select_pinged_sites(frontend_sites) if is_pinging else set()
         search = self._tasks.create_task(tunnels.find_silent_sites(sites, self._pool.ping_timeout_s))
-        connection, neighbor = await tunnels.open_tunnel(timeout_s, is_cut_off)
+        connection, neighbor = await tunnels.open_tunnel(timeout_s, is_cut_off, host_delay_s)
         self._tasks.create_task(report_cut_sites())
         return connection, neighbor
 

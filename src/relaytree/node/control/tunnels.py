@@ -52,14 +52,16 @@ class Tunnels:
         return neighbor.site == self._site
 
     async def open_tunnel(
-        self, timeout_s: float, is_cut_off: bool = True
+        self, timeout_s: float, is_cut_off: bool = True, host_delay_s: float = 0.0
     ) -> tuple[MessageConnection[MessageToNode], Neighbor]:
         """Connect through the neighbor that offers first. `timeout_s` limits the TLS handshake.
 
         A node that is not cut off asks one neighbor only. Probably no planner leads, and all nodes are asking.
+        On a saturated host they are too, so the neighbors are asked one by one.
         """
         remote_neighbors = [neighbor for neighbor in self.neighbors if not self.is_local_neighbor(neighbor)]
-        connection, neighbor = await self._wait_for_first_offer(self.neighbors if is_cut_off else remote_neighbors[:1])
+        neighbors = self.neighbors if is_cut_off else remote_neighbors[:1]
+        connection, neighbor = await self._wait_for_first_offer(neighbors, host_delay_s)
         with contextlib.ExitStack() as stack:
             stack.callback(connection.close)
             connection.send_message(None)
@@ -116,13 +118,15 @@ class Tunnels:
             stack.pop_all()
         return connection
 
-    async def _wait_for_first_offer(self, neighbors: Sequence[Neighbor]) -> tuple[PeerConnection, Neighbor]:
+    async def _wait_for_first_offer(
+        self, neighbors: Sequence[Neighbor], host_delay_s: float
+    ) -> tuple[PeerConnection, Neighbor]:
         offers: list[tuple[PeerConnection, Neighbor]] = []
-        loop = asyncio.get_running_loop()
+        loop, spacing_s = asyncio.get_running_loop(), max(0.0, host_delay_s - RESPONSE_CHECK_INTERVAL_S / 2)
 
         async def ask_neighbor(rank: int, neighbor: Neighbor) -> None:
-            await asyncio.sleep(rank // NEIGHBOR_BATCH_SIZE * RESPONSE_CHECK_INTERVAL_S)
-            timeout_s = SHORT_CONNECT_TIMEOUT_S
+            await asyncio.sleep(rank // NEIGHBOR_BATCH_SIZE * RESPONSE_CHECK_INTERVAL_S + rank * spacing_s)
+            timeout_s = SHORT_CONNECT_TIMEOUT_S + 2 * host_delay_s
             while True:
                 deadline_s, timeout_s = loop.time() + timeout_s, min(2 * timeout_s, LONG_TIMEOUT_S)
                 with contextlib.suppress(OSError):
