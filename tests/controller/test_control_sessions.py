@@ -1,8 +1,11 @@
 """A node's choice of frontends, against connections that the test scripts."""
 
 import asyncio
+import time
 from collections import Counter
 from contextlib import asynccontextmanager
+
+import pytest
 
 from relaytree.model.control_messages import Acknowledgement, ReportRequest
 from relaytree.node.control import sessions as control_sessions
@@ -11,6 +14,12 @@ from relaytree.runtime.config import Endpoint
 from tests.support.waiting import wait_until
 
 SITES = ("home", "east", "west")
+
+
+@pytest.fixture(autouse=True)
+def ignore_host_load(monkeypatch):
+    """The load of other tests must not lengthen the timeouts."""
+    monkeypatch.setattr(control_sessions, "read_scheduler_times_ns", lambda: (0, 0))
 
 
 class ScriptedConnection:
@@ -166,3 +175,16 @@ async def test_outage_of_all_planners_causes_no_tunnel_request_and_silent_fronte
         assert network.attempt_counts["home"] and network.tunnel_request_count == 0
         network.silent_sites.update(("east", "west"))
         await wait_until(lambda: network.tunnel_request_count)
+
+
+async def test_node_on_a_saturated_host_waits_longer_before_it_asks_for_a_tunnel(monkeypatch):
+    def read_saturated_times_ns():
+        return time.monotonic_ns() // 10, 3 * time.monotonic_ns()
+
+    monkeypatch.setattr(control_sessions, "read_scheduler_times_ns", read_saturated_times_ns)
+    async with run_network() as network:
+        await wait_until(lambda: network.pool.host_delay_s > 0.4)
+        network.silent_sites.update(("east", "west"))
+        start_time_s, request_count = time.monotonic(), network.tunnel_request_count
+        await wait_until(lambda: network.tunnel_request_count > request_count)
+        assert time.monotonic() - start_time_s > 0.4

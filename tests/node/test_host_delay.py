@@ -14,7 +14,7 @@ def record_load(meter, totals_ns, run_share, wait_share, duration_s):
 
 
 @pytest.mark.parametrize(("run_share", "wait_share"), [(0.01, 0.005), (0.5, 0.5), (1.0, 0.0)])
-def test_process_with_at_most_one_competitor_has_no_delay(run_share, wait_share):
+def test_process_with_few_competitors_has_no_delay(run_share, wait_share):
     meter = HostDelayMeter()
     record_load(meter, [1, 0], run_share, wait_share, 10)
     assert meter.delay_s == 0

@@ -388,7 +388,7 @@ class SessionPool:
                 session.connection.close()
 
     def _extend_timeout(self, timeout_s: float) -> float:
-        return min(timeout_s + RESPONSE_TIME_MULTIPLE * (self._response_time_s + self._host.delay_s), LONG_TIMEOUT_S)
+        return min(timeout_s + RESPONSE_TIME_MULTIPLE * self._response_time_s + 2 * self._host.delay_s, LONG_TIMEOUT_S)
 
     def _measure_host_delay(self, now_s: float, max_age_s: float) -> None:
         if now_s > self._host.sample_time_s + max_age_s:

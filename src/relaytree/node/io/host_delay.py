@@ -6,10 +6,12 @@ by that delay, because suspicions, tunnels and probes would only keep the host s
 
 import math
 
+from relaytree.node.timing import MAX_SUSPICION_EXTENSION_S
+
 # The time in the run queue, divided by the time on a CPU, is the number of competitors. The scheduler makes a process
 # wait until each has run for as long as it did, and a handshake or an epoch takes up to this long.
 _DELAY_PER_COMPETITOR_S = 0.025
-_TOLERATED_COMPETITOR_COUNT = 1.0
+_TOLERATED_COMPETITOR_COUNT = 2.0
 _HALF_LIFE_S = 1.5
 _MIN_RUN_DURATION_NS = 3_000_000  # One wait of a process that has hardly run is no evidence.
 
@@ -28,5 +30,6 @@ class HostDelayMeter:
             self._run_duration_ns = decay * self._run_duration_ns + run_time_ns - self._run_time_ns
             self._wait_duration_ns = decay * self._wait_duration_ns + wait_time_ns - self._wait_time_ns
             competitor_count = self._wait_duration_ns / (self._run_duration_ns + _MIN_RUN_DURATION_NS)
-            self.delay_s = _DELAY_PER_COMPETITOR_S * max(0.0, competitor_count - _TOLERATED_COMPETITOR_COUNT)
+            delay_s = _DELAY_PER_COMPETITOR_S * (competitor_count - _TOLERATED_COMPETITOR_COUNT)
+            self.delay_s = min(max(0.0, delay_s), MAX_SUSPICION_EXTENSION_S)
         self.sample_time_s, self._run_time_ns, self._wait_time_ns = now_s, run_time_ns, wait_time_ns
