@@ -15,7 +15,7 @@ def select_kernel_cache() -> None:
     user_directory = os.environ.get("XDG_CACHE_HOME") or os.path.expanduser("~")
     if CACHE_VARIABLE in os.environ or any(os.access(path, os.W_OK) for path in (PACKAGE_DIRECTORY, user_directory)):
         return
-    with contextlib.suppress(OSError):  # A node compiles nothing, and must start without a writable directory.
+    with contextlib.suppress(OSError):  # Without a writable directory, each start compiles.
         os.environ[CACHE_VARIABLE] = str(create_private_cache(Path(tempfile.gettempdir())))
 
 

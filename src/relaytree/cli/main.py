@@ -1,4 +1,4 @@
-"""The entry point. It imports only the invoked command's module, so that a node never loads numpy or numba."""
+"""The entry point. It imports only the invoked command's module, so that most commands load neither numpy nor numba."""
 
 import importlib
 import sys

@@ -3,6 +3,8 @@
 from collections.abc import Callable
 from typing import Any, TypeVar, cast
 
+from numba.extending import register_jitable
+
 from relaytree.jit.compilation import njit
 
 Function = TypeVar("Function", bound=Callable[..., Any])
@@ -12,7 +14,7 @@ _dispatchers: list[Any] = []  # They own the machine code of the entry points.
 
 def compile_function(function: Function) -> Function:
     """For a function that only compiled code calls. It is cached as a part of its callers."""
-    return cast(Function, njit(boundscheck=True)(function))
+    return register_jitable(boundscheck=True)(function)
 
 
 def compile_kernel(signature: str) -> Callable[[Function], Function]:

@@ -1,5 +1,6 @@
 """One poll's reads from several parents, which are adjacent in one buffer."""
 
+import contextlib
 import itertools
 
 import msgspec
@@ -8,7 +9,7 @@ from hypothesis import given, settings
 from hypothesis import strategies as st
 
 from relaytree.model.node_plan import NO_NODE
-from relaytree.node.core.buffers.channel_table import STAGE_SIZE
+from relaytree.node.core.buffers.steady_kernel import STAGE_SIZE
 from relaytree.node.core.wire import Heartbeat, LinkProtocolError, encode_frame, encode_message, split_frames
 from tests.support.forwarding.overlay import DEFAULT_CHANNEL, Overlay
 
@@ -29,7 +30,10 @@ class SteadyRelay:
         self._core, self._now_s = overlay.get_process(RELAY).core, overlay.network.now_s
         self._core.process_events()
         self.state = self._core.state
-        self.queue = self.state.outgoing_links[CHILD].shaper.queue
+
+    @property
+    def queue(self) -> list[bytes]:
+        return self.state.outgoing_links[CHILD].shaper.queue.collect_messages()
 
     def create_frames(self, channel: int, count: int) -> dict[int, bytes]:
         state = self.state.channels[channel]
@@ -41,8 +45,8 @@ class SteadyRelay:
         data = memoryview(b"".join(chunk for _, chunk in chunks))
         ranges = itertools.pairwise(itertools.accumulate((len(chunk) for _, chunk in chunks), initial=0))
         links = [self.state.incoming_links[PARENTS[index]] for index, _ in chunks]
-        reads = [(link, data, offset, end) for link, (offset, end) in zip(links, ranges, strict=True)]
-        self._core.links.incoming.receive_from_sources(reads, self._now_s)
+        reads = [(link, offset, end) for link, (offset, end) in zip(links, ranges, strict=True)]
+        self._core.links.incoming.receive_from_sources(data, reads, self._now_s)
 
 
 def test_frames_of_adjacent_reads_are_queued_as_one_buffer():
@@ -62,7 +66,7 @@ def test_frames_are_forwarded_and_buffered_for_any_read_boundaries(generator):
     frame_size = len(next(iter(frames[0].values())))
     while any(streams):
         chunks = []
-        for index in generator.choices(range(2), k=4):
+        for index in generator.sample(range(2), k=generator.randint(1, 2)):
             if streams[index]:
                 size = generator.choice([generator.randint(1, 400), frame_size, 3 * frame_size])
                 chunks.append((index, streams[index][:size]))
@@ -78,11 +82,25 @@ def test_frames_are_forwarded_and_buffered_for_any_read_boundaries(generator):
         assert {sequence: buffer[sequence] for sequence in expected_frames} == expected_frames
 
 
+@settings(deadline=None, max_examples=60)
+@given(st.lists(st.tuples(st.integers(0, 299), st.binary(max_size=8)), max_size=4), st.sets(st.integers(1, 299)))
+def test_changed_bytes_in_any_reads_cause_no_other_error_than_a_closed_link(changes, boundaries):
+    relay = SteadyRelay()
+    data, (other_frame,) = bytearray(b"".join(relay.create_frames(0, 8).values())), relay.create_frames(1, 1).values()
+    for offset, replacement in changes:
+        data[offset : offset + len(replacement)] = replacement
+    with contextlib.suppress(LinkProtocolError):
+        for start, end in itertools.pairwise([0, *sorted(boundaries), len(data)]):
+            relay.receive_chunks([(0, bytes(data[start:end]))])
+    relay.receive_chunks([(1, other_frame)])
+    assert bytes(relay.queue[-1]).endswith(other_frame)
+
+
 def test_invalid_read_closes_its_link_and_other_reads_are_forwarded():
     relay = SteadyRelay()
     (first_frame, second_frame), (other_frame,) = relay.create_frames(0, 2).values(), relay.create_frames(1, 1).values()
     with pytest.raises(LinkProtocolError, match=relay.state.get_node_name(PARENTS[0])):
-        relay.receive_chunks([(0, first_frame + b"\xff"), (0, second_frame), (1, other_frame)])
+        relay.receive_chunks([(0, first_frame + b"\xff" + second_frame), (1, other_frame)])
     assert b"".join(relay.queue) == first_frame + other_frame
     assert [relay.state.incoming_links[parent].connection is None for parent in PARENTS] == [True, False]
 

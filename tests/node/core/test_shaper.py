@@ -10,6 +10,7 @@ from relaytree.model.rate_requests import Purpose
 from relaytree.model.sizing import Descriptor, compute_channel_load
 from relaytree.node.core.buffers.fragments import FragmentAssembler
 from relaytree.node.core.buffers.ranges import FrameRange
+from relaytree.node.core.buffers.send_queue import RangeTable
 from relaytree.node.core.links.parser import MessageParser
 from relaytree.node.core.links.shaper import Shaper
 from relaytree.node.core.wire import EXCESS_WATERMARK, FRAME_ROUTING_HEADER, MessageKind, encode_frame
@@ -51,10 +52,17 @@ class AuditedConnection:
 
 
 def create_shaper(connection, rate_kbps, is_new_link=True):
-    shaper = Shaper(lambda: connection.now_s, is_new_link)
+    shaper = Shaper(lambda: connection.now_s, RangeTable().create_queue(), is_new_link)
     shaper.set_connection(connection)
     set_rate(shaper, connection, rate_kbps)
     return shaper
+
+
+def flush_shaper(shaper, now_s):
+    if (write := shaper.start_flush(now_s)) is None:
+        return shaper.compute_flush_delay_s(now_s)
+    connection, buffers, _ = write
+    return shaper.finish_flush(connection.send_buffers(buffers), connection.now_s)
 
 
 def set_rate(shaper, connection, rate_kbps):
@@ -92,9 +100,9 @@ def test_every_frame_arrives_within_the_byte_limit(steps, overhead_bytes):
             set_rate(shaper, connection, 2000 + value)
         elif action == "wait":
             connection.now_s += value / 1e6
-        shaper.flush(connection.now_s)
+        flush_shaper(shaper, connection.now_s)
     connection.max_write_size, connection.write_duration_s = 1 << 30, 0.0
-    while (delay_s := shaper.flush(connection.now_s)) < math.inf:
+    while (delay_s := flush_shaper(shaper, connection.now_s)) < math.inf:
         connection.now_s += max(delay_s, 0.005)
     received_live_frames, background_frames = connection.get_frames()
     assert received_live_frames == live_frames
@@ -106,7 +114,7 @@ def test_link_that_is_older_than_the_process_starts_without_a_burst():
     shaper = create_shaper(connection, 4000, is_new_link=False)
     shaper.queue.append(encode_frame(0, 0, 0, 1, 0, bytes(100_000)))
     connection.now_s = 0.01
-    shaper.flush(connection.now_s)
+    flush_shaper(shaper, connection.now_s)
     assert len(connection.data) == 5000
 
 
@@ -116,7 +124,7 @@ def test_reconnection_gives_no_second_burst():
     for _ in range(2):
         shaper.set_connection(connection)
         shaper.queue.append(encode_frame(0, 0, 0, 1, 0, bytes(100_000)))
-        shaper.flush(connection.now_s)
+        flush_shaper(shaper, connection.now_s)
     assert 90_000 < len(connection.data) <= 4000 * 125 * 0.05 + 65536
 
 
@@ -124,7 +132,7 @@ def test_frames_that_were_queued_as_one_buffer_are_demoted_one_by_one():
     connection, frames = AuditedConnection(), [encode_frame(0, 0, 0, index, 0, bytes(25_000)) for index in range(9)]
     shaper = create_shaper(connection, 4000)
     shaper.queue.append(memoryview(b"".join(frames)))
-    shaper.flush(connection.now_s)
+    flush_shaper(shaper, connection.now_s)
     assert shaper.remove_backlog_frames() == frames[4:]
 
 
@@ -133,10 +141,10 @@ def test_large_replayed_frame_does_not_delay_a_live_frame():
     shaper, live_frame = create_shaper(connection, 4000), encode_frame(0, 0, 0, 2, 0, bytes(60_000))
     request_frame(shaper, encode_frame(0, 0, 0, 1, 0, bytes(4 << 20)), Purpose.RESUME)
     for _ in range(100):
-        connection.now_s += shaper.flush(connection.now_s) + 0.001
+        connection.now_s += flush_shaper(shaper, connection.now_s) + 0.001
     assert len(connection.data) > 0.9 * 500_000 * connection.now_s
     shaper.queue.append(live_frame)
-    shaper.flush(connection.now_s)
+    flush_shaper(shaper, connection.now_s)
     assert connection.get_frames() == ([live_frame], [])
 
 
@@ -146,10 +154,10 @@ def test_replay_leaves_the_tokens_for_a_keyframe(purpose):
     shaper = create_shaper(connection, 1000)
     shaper.set_load(compute_channel_load(Descriptor(1000, len(keyframe) / 125, 0.0)))
     request_frame(shaper, encode_frame(0, 1, 0, 1, 0, bytes(1 << 20)), purpose, deadline_s=1.0)
-    shaper.flush(0.0)
+    flush_shaper(shaper, 0.0)
     assert len(connection.data) > 25_000  # The rest of the bucket is not left unused.
     shaper.queue.append(keyframe)
-    shaper.flush(0.0)
+    flush_shaper(shaper, 0.0)
     assert connection.get_frames() == ([keyframe], [])
 
 
@@ -172,7 +180,7 @@ def test_repair_takes_the_tokens_that_the_spare_rate_repays_and_queues_nothing(s
     shaper = create_shaper(AuditedConnection(), 10_000)
     shaper.set_load(compute_channel_load(Descriptor(10_000 - spare_kbps, 320.0, 100.0)))
     request_frame(shaper, encode_frame(0, 1, 0, 1, 0, bytes(4 << 20)), Purpose.LIVE, deadline_s=1.0)
-    shaper.flush(0.0)
+    flush_shaper(shaper, 0.0)
     assert (shaper.bucket.tokens, shaper.backlog_bytes) == (pytest.approx(expected_tokens, abs=2), 0)
 
 
@@ -183,7 +191,7 @@ def test_shaper_tells_a_wait_for_the_socket_from_one_for_tokens(max_write_size, 
     connection = AuditedConnection()
     shaper, connection.max_write_size = create_shaper(connection, 4000), max_write_size
     shaper.queue.append(encode_frame(0, 1, 0, 1, 0, bytes(size)))
-    shaper.flush(0.0)
+    flush_shaper(shaper, 0.0)
     assert shaper.is_socket_limited(0.0) == waits_for_socket == (shaper.compute_token_wait_s(0.0) == 0)
 
 
@@ -200,7 +208,7 @@ def test_requested_frames_are_sent_by_purpose_and_deadline_and_never_after_it():
     ]
     for sequence, (purpose, deadline_s, watermark) in enumerate(requests):
         request_frame(shaper, encode_frame(0, watermark, 0, sequence, 0, b""), purpose, deadline_s)
-    shaper.flush(connection.now_s)
+    flush_shaper(shaper, connection.now_s)
     expected_sequences = [4, 2, 3, 1, 0]
     assert [FRAME_ROUTING_HEADER.unpack_from(frame)[-1] for frame in connection.get_frames()[1]] == expected_sequences
 
@@ -209,7 +217,7 @@ def test_sender_that_was_stopped_on_a_full_socket_leaves_room_for_the_bytes_in_t
     connection = AuditedConnection()
     shaper, connection.max_write_size = create_shaper(connection, 16_000), 0
     shaper.queue.append(encode_frame(0, 1, 0, 1, 0, bytes(500_000)))
-    shaper.flush(0.0)
+    flush_shaper(shaper, 0.0)
     connection.now_s, connection.max_write_size = 0.5, 1 << 30
-    shaper.flush(connection.now_s)
+    flush_shaper(shaper, connection.now_s)
     assert 0 < len(connection.data) < shaper.bucket.capacity - 65536

@@ -515,7 +515,7 @@ def test_frames_that_waited_for_a_paused_origin_are_not_sent_as_live():
     overlay.network.run_for(0.799)
     for _ in range(24):
         core.publish_frame(0, bytes(int(VIDEO_CHANNEL.frame_size_bytes)), 0, 10_000_000)
-    assert len(core.state.outgoing_links[1].shaper.queue) <= 6
+    assert len(core.state.outgoing_links[1].shaper.queue.messages) <= 6
     overlay.network.run_for(0.08)
     assert list(create_report(overlay, 0).rate_requests) == [1]
 

@@ -10,7 +10,6 @@ import socket
 import struct
 import time
 
-import psutil
 import pytest
 
 from relaytree.model.addresses import split_address
@@ -22,7 +21,6 @@ from relaytree.node.core.links import handshake
 from relaytree.node.core.links.parser import MessageParser
 from relaytree.node.core.wire import FRAME_HEADER, FRAME_HEADER_SIZE, MessageKind
 from relaytree.node.io import transport
-from relaytree.node.io.tls import offload
 from relaytree.node.io.tls.link import LinkCredentials
 from relaytree.runtime.config import Endpoint
 from relaytree.runtime.identity import create_cluster_directory
@@ -94,30 +92,6 @@ async def test_frames_of_every_size_cross_a_relay(addresses, credentials, uses_t
         assert nodes[1].get_status().counters.link_failure_count == 0
 
 
-@pytest.mark.parametrize("fail_process", [psutil.Process.kill, psutil.Process.suspend])
-async def test_busy_tls_links_move_to_workers_and_survive_their_failure(
-    addresses, credentials, monkeypatch, fail_process
-):
-    monkeypatch.setattr(transport, "count_available_cpus", iter([1, offload.CPUS_PER_WORKER, 1]).__next__)
-    monkeypatch.setattr(offload, "MIN_TOTAL_MBPS", 1)
-    monkeypatch.setattr(offload, "MIN_LINK_MBPS", 1)
-    moved_links, move_link = [], offload.LinkOffload._move_link
-    monkeypatch.setattr(offload.LinkOffload, "_move_link", lambda *arguments: moved_links.append(move_link(*arguments)))
-    nodes = [create_node(index, addresses, credentials=credentials[index]) for index in range(3)]
-    async with serve_nodes(nodes, addresses), asyncio.timeout(30):
-        listener, relay = await watch_channel(nodes[2]), nodes[1].state
-        connections = relay.incoming_links[0].connection, relay.outgoing_links[2].shaper.connection
-        while len(moved_links) < 2:  # The links move while they carry frames.
-            await assert_delivery(nodes[0], listener, [50_000] * 5)
-        await assert_delivery(nodes[0], listener, [0, 1, 16384, 300_000, MAX_FRAME_SIZE_BYTES] * 3 + [10] * 3000)
-        assert relay.counters.link_failure_count == 0
-        (worker,) = [each for each in psutil.Process().children() if offload.link_worker.__name__ in each.cmdline()]
-        fail_process(worker)
-        await wait_until(lambda: all(each.socket.fileno() < 0 for each in connections) and not worker.is_running())
-        await wait_until(lambda: nodes[2].state.counters.link_failure_count and nodes[2].state.channels[0].is_steady)
-        await assert_delivery(nodes[0], listener)
-
-
 @pytest.mark.parametrize("uses_tls", [False, True])
 async def test_relay_that_is_paused_just_before_its_write_sends_nothing_after_the_childs_close(
     addresses, credentials, uses_tls
@@ -146,7 +120,7 @@ def read_transmitted_size(tcp_socket) -> int:
 async def test_child_confirms_the_bytes_that_it_has_read(addresses):
     async with serve_nodes([create_node(index, addresses) for index in range(3)], addresses) as nodes:
         await assert_delivery(nodes[0], await watch_channel(nodes[2]), [20_000] * 100)
-        progress = nodes[1].state.outgoing_links[2].shaper.connection.progress
+        progress = nodes[1].state.outgoing_links[2].shaper.connection.state
         sent_size = progress.sent_size
         await wait_until(lambda: progress.consumed_size >= sent_size)
         assert progress.consumed_size <= nodes[2].get_status().counters.received_bytes

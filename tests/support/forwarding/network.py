@@ -8,9 +8,10 @@ from collections import defaultdict, deque
 from collections.abc import Callable, Sequence
 from functools import partial
 
+from relaytree.node.core.buffers.send_queue import NOT_SENT
 from relaytree.node.core.forwarding_core import ForwardingCore
 from relaytree.node.core.links.handshake import CHALLENGE_SIZE
-from relaytree.node.core.links.shaper import Buffer
+from relaytree.node.core.links.shaper import Buffer, Write
 from relaytree.node.core.streams.feed import ChannelFeed
 from relaytree.node.core.wire import LinkProtocolError
 from tests.support.forwarding.bottleneck import SEGMENT_SIZE_BYTES, Bottleneck
@@ -265,6 +266,12 @@ class Process:
     def record_event(self, event: str, **fields: object) -> None:
         self.network.loop_checker.record_event(event, fields)
 
+    def send_writes(self, writes: Sequence[Write], deadline_s: float) -> list[int]:
+        if self.core.state.clock() > deadline_s:
+            return [NOT_SENT] * len(writes)
+        list_staged_buffers = self.core.state.channel_table.ranges.list_staged_buffers
+        return [socket.send_buffers([*buffers, *list_staged_buffers(queue)]) for socket, buffers, queue in writes]
+
     def schedule_processing(self) -> None:
         self._set_processing_timer(self.network.now_s)
 
@@ -333,7 +340,7 @@ class ConnectionAttempt:
         if link is not None and socket is not None:
             socket.start_reading(
                 lambda data, offset, end, now_s: links.incoming.receive_from_sources(
-                    [(link, data, offset, end)], now_s
+                    data, [(link, offset, end)], now_s
                 ),
                 partial(links.incoming.close_link, link),
             )

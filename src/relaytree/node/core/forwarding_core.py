@@ -529,7 +529,8 @@ class ForwardingCore:
         is_settled = not (channel.is_frozen or children.waiting_downstreams or channel.stale_times_us)
         if active is not None and active.is_healthy and is_settled and channel not in node.changed_channels:
             slot = channel.buffer.slot
-            node.channel_table.set_steady_source(slot, active.link.source, children.queues, channel.viewers.listener)
+            is_watched = channel.viewers.listener is not None
+            node.channel_table.set_steady_source(slot, active.link.source, children.queues, is_watched)
 
     def _report_slow_join(self, channel: Channel, now_s: float) -> None:
         """Without a link from the primary parent, an early epoch would replace the headroom with a slow handshake."""

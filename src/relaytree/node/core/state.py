@@ -3,7 +3,7 @@
 import math
 import random
 from collections import deque
-from collections.abc import Callable
+from collections.abc import Callable, Sequence
 from dataclasses import dataclass, field
 from enum import Enum, auto
 from typing import Protocol
@@ -20,6 +20,7 @@ from relaytree.node.core.buffers.paced_queue import NO_PACING, PacedQueue, Pacin
 from relaytree.node.core.buffers.ranges import FrameRange
 from relaytree.node.core.buffers.replay_buffer import ReplayBuffer
 from relaytree.node.core.buffers.replay_queue import QueuedFrame
+from relaytree.node.core.buffers.send_queue import MessageQueue
 from relaytree.node.core.channel_parts import CatchUpState, SlowdownState, StreamState, ViewerState
 from relaytree.node.core.check_schedule import CheckSchedule
 from relaytree.node.core.links.bottleneck import BottleneckDetector
@@ -31,7 +32,7 @@ from relaytree.node.core.links.heartbeats import HeartbeatTimer
 from relaytree.node.core.links.lag import LagMeter
 from relaytree.node.core.links.overload import OverloadState
 from relaytree.node.core.links.parser import MessageParser
-from relaytree.node.core.links.shaper import Clock, Connection, Shaper
+from relaytree.node.core.links.shaper import Clock, Connection, Shaper, Write
 from relaytree.node.core.wire import (
     MAX_VIEWER_COUNT,
     AdmissionState,
@@ -74,10 +75,13 @@ def has_count_changed(old_count: int, new_count: int) -> bool:
 
 
 class Environment(Protocol):
-    """The effects of the core, other than writes to a `Connection`. No method calls back into the core."""
+    """The effects of the core. No method calls back into the core."""
 
     def connect_to_source(self, source: int, epoch: int) -> None:
         """Start a connection. The result is one call of `IncomingLinkManager.attach_source`."""
+
+    def send_writes(self, writes: Sequence[Write], deadline_s: float) -> Sequence[int]:
+        """Return the size that each connection has accepted, or `NOT_SENT` if its turn came after `deadline_s`."""
 
     def schedule_processing(self) -> None:
         """Call `ForwardingCore.process_events` soon."""
@@ -336,12 +340,12 @@ class Downstream:
         return max(self.own_admission_state, self.channel.admission_state)
 
     @property
-    def queue(self) -> list[Buffer]:
+    def queue(self) -> MessageQueue:
         """Receives the channel's live frames and keepalives."""
         return self.output_queue if self.paced_queue is None else self.paced_queue.new_messages
 
     @property
-    def output_queue(self) -> list[Buffer]:
+    def output_queue(self) -> MessageQueue:
         """Receives them after `paced_queue`."""
         if (overdraft := self.link.overdrafts.get(self.channel.index)) is not None:
             return overdraft.messages
@@ -402,7 +406,7 @@ class ChildState:
 
     downstreams: dict[int, Downstream] = field(default_factory=dict)  # By target.
     waiting_downstreams: dict[int, Downstream] = field(default_factory=dict)  # Those that are not granted.
-    queues: list[list[Buffer]] = field(default_factory=list)  # The `queue` of each granted downstream.
+    queues: list[MessageQueue] = field(default_factory=list)  # The `queue` of each granted downstream.
     viewer_count: int = 0  # The sum over `downstreams`.
     path_state: PathState = PathState.HEALTHY  # As last told to the children.
     notified_delay_ms: float | None = 0.0

@@ -5,15 +5,18 @@ They bypass asyncio's transports because the shaper must know exactly when, and 
 
 import asyncio
 import contextlib
+import ctypes
+import math
 import os
 import select
 import socket
 import struct
 from collections.abc import Callable, Sequence
 
+from relaytree.node.core.buffers.send_queue import NO_QUEUE
 from relaytree.node.interface import Buffer
-from relaytree.node.io.receive_arena import StreamProgress
-from relaytree.node.io.splicer import MIN_SPLICE_SIZE, Splicer
+from relaytree.node.io.socket_state import SocketState
+from relaytree.node.io.writer import BatchWriter
 
 READ_EVENTS = select.EPOLLIN | select.EPOLLRDHUP
 TCP_KEEPALIVE_IDLE_S = 60
@@ -90,16 +93,16 @@ def get_full_packet_size(tcp_socket: socket.socket) -> int:
 class PlainConnection:
     """Implements `shaper.Connection`. An error in a write is not reported, because the next read repeats it."""
 
-    __slots__ = ("close_callback", "epoll", "progress", "register_descriptor", "socket", "splicer")
-    FULL_READ_DIVISOR = 1  # A read that yields less than the buffer's size divided by this has emptied the socket.
+    __slots__ = ("close_callback", "epoll", "socket", "state", "state_address", "writer")
 
     def __init__(self, tcp_socket: socket.socket) -> None:
         self.socket = tcp_socket
         self.close_callback: Callable[[], None] = lambda: None
-        self.register_descriptor: Callable[[int], None] = lambda _descriptor: None  # Its input is this connection's.
-        self.epoll: select.epoll | None = None  # Set once the handshake is complete.
-        self.splicer: Splicer | None = None  # Without it, each write is a copy.
-        self.progress = StreamProgress()
+        # These two are set once the handshake is complete.
+        self.epoll: select.epoll | None = None
+        self.writer: BatchWriter
+        self.state = SocketState(descriptor=tcp_socket.fileno())
+        self.state_address = ctypes.addressof(self.state)
         tcp_socket.setblocking(False)
         tcp_socket.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
         # An idle standby link carries no heartbeat. The kernel's probes keep it in the tables of firewalls.
@@ -130,30 +133,22 @@ class PlainConnection:
     async def write_all(self, data: bytes) -> None:
         await asyncio.get_running_loop().sock_sendall(self.socket, data)
 
-    def get_reader(self) -> Callable[[memoryview], int]:
-        """Return a function with the contract of `socket.recv_into`."""
-        return self.socket.recv_into
-
     def send_buffers(self, buffers: Sequence[Buffer]) -> int:
-        progress, splicer = self.progress, self.splicer
-        previous_size, size = progress.sent_size, 0
-        for buffer in buffers:  # Faster than `sum` and `map` for a few buffers, with cold caches.
-            size += len(buffer)
-        try:
-            if size >= MIN_SPLICE_SIZE and splicer is not None and splicer.is_available:
-                splicer.send_buffers(self.socket, progress, buffers)
-            else:
-                progress.sent_size += os.writev(self.socket.fileno(), buffers)
-        except OSError:
-            pass
-        return progress.sent_size - previous_size
+        return self.writer.send_writes([(self, buffers, NO_QUEUE)], math.inf)[0]
 
     def confirm_consumption(self, size: int) -> None:
-        progress = self.progress
-        progress.consumed_size = max(progress.consumed_size, min(size, progress.sent_size))
+        state = self.state
+        state.consumed_size = max(state.consumed_size, min(size, state.sent_size))
+
+    def wait_for_writability(self) -> None:
+        """Have `handle_writable` called, because the socket has not accepted all TLS records."""
+        if self.epoll is not None:
+            self.epoll.modify(self.socket, READ_EVENTS | select.EPOLLOUT)
 
     def handle_writable(self) -> None:
-        pass
+        self.send_buffers([])
+        if self.epoll is not None and not self.state.unsent_size:
+            self.epoll.modify(self.socket, READ_EVENTS)
 
     def compute_wire_size(self, size: int) -> int:
         return size
@@ -168,6 +163,7 @@ class PlainConnection:
     def close(self) -> None:
         if self.socket.fileno() >= 0:
             self.close_callback()
+            self.state.descriptor = -1
             self.socket.close()
 
     async def _read_some(self, max_size: int) -> bytes:

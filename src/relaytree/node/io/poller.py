@@ -10,26 +10,24 @@ import asyncio
 import math
 import select
 import time
-from collections.abc import Callable
 from dataclasses import dataclass
-from select import EPOLLOUT, EPOLLRDHUP
-from typing import Any
+from select import EPOLLOUT
 
 import structlog
 
-from relaytree.node.core.forwarding.frames import Read
 from relaytree.node.core.forwarding_core import ForwardingCore
 from relaytree.node.core.state import IncomingLink, OutgoingLink
 from relaytree.node.core.wire import LinkProtocolError
 from relaytree.node.io.connections import READ_EVENTS, PlainConnection
+from relaytree.node.io.reader import BatchReader
 from relaytree.node.io.receive_arena import ReceiveArena
-from relaytree.node.io.splicer import Splicer
 from relaytree.node.io.tick import EXTENDED_TICK_S, MIN_TICK_S, TickController, read_scheduler_times_ns
+from relaytree.node.io.writer import BatchWriter
 from relaytree.node.timing import SUSPICION_TIMEOUT_S
+from relaytree.runtime.limits import count_available_cpus
 
 # This many polls may follow each other without a tick between them.
 POLL_BURST_COUNT = 4
-MAX_MEAN_READ_COUNT = 8  # Per connection and poll.
 TIMER_RESOLUTION_S = 0.001
 # An origin sleeps through a tick after one with this many published frames.
 MIN_BATCHED_FRAME_COUNT = 4
@@ -40,10 +38,8 @@ _logger = structlog.get_logger()
 @dataclass(slots=True)
 class _Registration:
     connection: PlainConnection
-    receive_into: Callable[[memoryview], int]
-    full_read_divisor: int
+    state_address: int
     link: IncomingLink | OutgoingLink
-    reads: list[Any]  # The poller's list for the direction of `link`.
 
 
 class Poller:
@@ -53,10 +49,9 @@ class Poller:
         self._loop = asyncio.get_running_loop()
         self._epoll = select.epoll()
         self._registrations: dict[int, _Registration] = {}
-        # The link, block, offset and end of each read of the current poll.
-        self._source_reads: list[Read] = []
-        self._target_reads: list[tuple[OutgoingLink, memoryview, int, int]] = []
-        self._arena, self._splicer = ReceiveArena(), Splicer()
+        self._arena = ReceiveArena()
+        self._reader = BatchReader[_Registration](self._arena)
+        self.writer = BatchWriter(core.state.channel_table.ranges, count_available_cpus())
         self._timer: asyncio.Handle | None = None
         self._timer_time_s = math.inf
         self._next_poll_time_s = 0.0  # The earliest that the rate limit allows.
@@ -68,23 +63,15 @@ class Poller:
         self._set_watching(True)
 
     def register_connection(self, connection: PlainConnection, link: IncomingLink | OutgoingLink) -> None:
-        descriptors = []
-
-        def register_descriptor(descriptor: int) -> None:
-            descriptors.append(descriptor)
-            self._registrations[descriptor] = registration
-            self._epoll.register(descriptor, READ_EVENTS)
+        descriptor = connection.socket.fileno()
 
         def unregister_connection() -> None:
-            for descriptor in descriptors:
-                self._epoll.unregister(descriptor)
-                del self._registrations[descriptor]
+            self._epoll.unregister(descriptor)
+            del self._registrations[descriptor]
 
-        reads = self._source_reads if isinstance(link, IncomingLink) else self._target_reads
-        registration = _Registration(connection, connection.get_reader(), connection.FULL_READ_DIVISOR, link, reads)
-        register_descriptor(connection.socket.fileno())
-        connection.epoll, connection.close_callback = self._epoll, unregister_connection
-        connection.register_descriptor, connection.splicer = register_descriptor, self._splicer
+        self._registrations[descriptor] = _Registration(connection, connection.state_address, link)
+        self._epoll.register(descriptor, READ_EVENTS)
+        connection.epoll, connection.writer, connection.close_callback = self._epoll, self.writer, unregister_connection
 
     def schedule_poll(self) -> None:
         self._request_count += 1
@@ -98,7 +85,7 @@ class Poller:
         for registration in list(self._registrations.values()):
             registration.connection.close()
         self._epoll.close()
-        self._splicer.close()
+        self.writer.close()
 
     def _handle_timer(self) -> None:
         self._timer, self._timer_time_s = None, math.inf
@@ -155,56 +142,39 @@ class Poller:
 
     def _handle_events(self, now_s: float) -> bool:
         """Return whether any connection had an event."""
-        events = self._epoll.poll(0)
+        registrations, reader, events = self._registrations, self._reader, []
+        for descriptor, event_mask in self._epoll.poll(0):
+            events.append((registrations[descriptor], event_mask))
+            if event_mask & EPOLLOUT:
+                registrations[descriptor].connection.handle_writable()
         if not events:
             return False
-        # All reads come first, because each system call displaces the interpreter from the CPU's caches.
-        ended_registrations, links = self._read_connections(events, now_s), self._core.links
+        for block, reads in reader.read_connections(events, now_s):
+            self._handle_reads(block, reads, now_s)
+        while reader.closed_items:
+            if (registration := reader.closed_items.pop(0)).connection.socket.fileno() >= 0:
+                self._core.links.close_link(registration.link)
+        return True
+
+    def _handle_reads(self, block: memoryview, reads: list[tuple[_Registration, int, int]], now_s: float) -> None:
+        links, source_reads, target_reads = self._core.links, [], []
+        for registration, offset, end in reads:
+            if isinstance(link := registration.link, IncomingLink):
+                source_reads.append((link, offset, end))
+            else:
+                target_reads.append((link, offset, end))
         try:
-            links.incoming.receive_from_sources(self._source_reads, now_s)
+            if source_reads:
+                links.incoming.receive_from_sources(block, source_reads, now_s)
         except LinkProtocolError as error:
             _logger.warning("link_protocol_error", error=str(error))
-        self._source_reads.clear()
-        for link, data, offset, end in self._target_reads:
+        for link, offset, end in target_reads:
             try:
                 if link.shaper.connection is not None:  # Earlier data may have closed it.
-                    links.outgoing.receive_from_target(link, data, offset, end, now_s)
+                    links.outgoing.receive_from_target(link, block, offset, end, now_s)
             except LinkProtocolError as error:
                 _logger.warning("link_protocol_error", error=str(error))
                 links.outgoing.close_link(link)
-        self._target_reads.clear()
-        for registration in ended_registrations:
-            if registration.connection.socket.fileno() >= 0:
-                links.close_link(registration.link)
-        return True
-
-    def _read_connections(self, events: list[tuple[int, int]], now_s: float) -> list[_Registration]:
-        """Read into the arena. Return the connections that have reached their end, or have an error."""
-        arena, registrations, ended_registrations = self._arena, self._registrations, []
-        max_read_count = len(events) * MAX_MEAN_READ_COUNT
-        for descriptor, event_mask in events:  # A connection that may have more data is appended.
-            registration, data, offset = registrations[descriptor], arena.view, arena.offset
-            if event_mask & EPOLLOUT:
-                registration.connection.handle_writable()
-            free_space = data[offset:]
-            try:
-                size = registration.receive_into(free_space)
-            except BlockingIOError:
-                continue
-            except OSError:
-                size = 0
-            if not size:
-                ended_registrations.append(registration)
-                continue
-            registration.reads.append((registration.link, data, offset, offset + size))
-            arena.take_data(size, now_s)
-            # A short read has emptied the socket, but leaves the end of the stream unread. That must be seen at once,
-            # because a closed link's reservation may be released.
-            if (size * registration.full_read_divisor >= len(free_space) or event_mask & EPOLLRDHUP) and (
-                len(events) < max_read_count
-            ):
-                events.append((descriptor, event_mask & EPOLLRDHUP))
-        return ended_registrations
 
     def _set_watching(self, is_watching: bool) -> None:
         if is_watching and not self._is_watching:

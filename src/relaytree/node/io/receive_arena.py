@@ -6,7 +6,7 @@ See journal/node-hot-path.md and journal/zero-copy-output.md.
 
 import mmap
 from collections import deque
-from dataclasses import dataclass
+from typing import Protocol
 
 from relaytree.model.sizing import REPLAY_DURATION_S
 from relaytree.node.io.prefault import prefault_memory
@@ -18,17 +18,13 @@ LARGE_BLOCK_SIZE = 16 << 20
 MAX_SMALL_BLOCK_COUNT = 64
 # A node that retains fewer blocks has few page faults, and keeps neither a spare block nor a thread for them.
 MIN_PREFAULT_BLOCK_COUNT = 8
-MIN_READ_SIZE = 64 << 10
+MIN_READ_SIZE = 64 << 10  # Above the size of a TLS record.
 # A block that is not reused within this time is surplus, or a slow consumer holds it. Its last view then unmaps it.
 MAX_IDLE_DURATION_S = REPLAY_DURATION_S + 0.5
 
 
-@dataclass(slots=True, eq=False)
-class StreamProgress:
-    """The byte counts of one connection's output, from the end of the handshake."""
-
-    sent_size: int = 0
-    consumed_size: int = 0  # The peer's process has read these bytes. An acknowledgement by TCP does not imply that.
+class StreamProgress(Protocol):
+    consumed_size: int
 
 
 class Block(mmap.mmap):

@@ -6,8 +6,8 @@ import math
 import random
 import socket
 import time
-from collections.abc import AsyncIterator, Callable, Coroutine
-from typing import TYPE_CHECKING, Any
+from collections.abc import AsyncIterator, Callable, Coroutine, Sequence
+from typing import TYPE_CHECKING, Any, cast
 
 import structlog
 
@@ -17,7 +17,8 @@ from relaytree.model.reports import NodeReport
 from relaytree.node.core.forwarding_core import ForwardingCore
 from relaytree.node.core.links import handshake
 from relaytree.node.core.links.handshake import Handshake, Hello
-from relaytree.node.core.state import IncomingLink, OutgoingLink
+from relaytree.node.core.links.shaper import Write
+from relaytree.node.core.state import OutgoingLink
 from relaytree.node.core.wire import LinkProtocolError
 from relaytree.node.interface import ViewerLoad
 from relaytree.node.io.connections import (
@@ -31,10 +32,10 @@ from relaytree.node.io.connections import (
     restore_pacing,
 )
 from relaytree.node.io.poller import Poller
+from relaytree.node.io.writer import SocketWrite
 from relaytree.runtime.acceptor import accept_within_budget
 from relaytree.runtime.config import ProcessOptions
 from relaytree.runtime.input_limits import CONNECTION_DURATION_S, CpuBudget
-from relaytree.runtime.limits import count_available_cpus
 from relaytree.runtime.listeners import create_listener
 from relaytree.runtime.logs import EventLog
 from relaytree.runtime.resolver import get_address_family, is_lookup_unanswered, resolve_host
@@ -63,11 +64,6 @@ class NetworkNode(ForwardingCore):
         self._event_log = event_log
         self.serve_management_connection: Callable[[socket.socket, Handshake], Coroutine[Any, Any, None]] | None = None
         self._poller = Poller(self)
-        self._offload = None
-        if credentials is not None:
-            from relaytree.node.io.tls.offload import LinkOffload
-
-            self._offload = LinkOffload(count_available_cpus())
         self._tasks: set[asyncio.Task[None]] = set()
         self._pending_handshakes: dict[socket.socket, asyncio.Task[None]] = {}  # Oldest first.
         self._accept_budget = CpuBudget(_MAX_UNAUTHENTICATED_SHARE)
@@ -82,8 +78,6 @@ class NetworkNode(ForwardingCore):
         with _create_listener(self._options.listen_address) as listener:
             self._congestion_control = avoid_pacing(listener)
             self._start_task(self._accept_connections(listener))
-            if self._offload is not None:
-                self._start_task(self._offload.run_workers())
             try:
                 yield
             finally:
@@ -151,6 +145,9 @@ class NetworkNode(ForwardingCore):
         timeout_s = CONNECT_TIMEOUT_S + 2 * self.state.incoming_links[source].answer_delay_s
         self._start_task(self._connect_link(source, epoch, timeout_s))
 
+    def send_writes(self, writes: Sequence[Write], deadline_s: float) -> Sequence[int]:
+        return self._poller.writer.send_writes(cast("Sequence[SocketWrite]", writes), deadline_s)
+
     def schedule_processing(self) -> None:
         self._poller.schedule_poll()
 
@@ -205,7 +202,7 @@ class NetworkNode(ForwardingCore):
             pass  # The core retries, and reports the source if a channel requires it.
         link = self.links.incoming.attach_source(source, epoch, connection)
         if link is not None and connection is not None:
-            self._register_connection(connection, link)
+            self._poller.register_connection(connection, link)
         self.schedule_processing()
 
     async def _run_target_handshake(self, source: int, epoch: int) -> PlainConnection:
@@ -277,7 +274,7 @@ class NetworkNode(ForwardingCore):
         is_paced = self._congestion_control is not None and restore_pacing(connection.socket, self._congestion_control)
         link = self.links.outgoing.attach_target(hello.target, hello.epoch, connection)
         if link is not None:
-            self._register_connection(connection, link)
+            self._poller.register_connection(connection, link)
             self.schedule_processing()
         if link is not None and is_paced:
             if not self._paced_sockets:
@@ -297,11 +294,6 @@ class NetworkNode(ForwardingCore):
                     del self._paced_sockets[link]
                 elif is_restart_due or (link.downstreams and is_bbr_limited_below(tcp_socket, link.shaper.rate_kbps)):
                     restart_bbr(tcp_socket)
-
-    def _register_connection(self, connection: PlainConnection, link: IncomingLink | OutgoingLink) -> None:
-        self._poller.register_connection(connection, link)
-        if self._offload is not None:
-            self._offload.add_connection(connection, link.shaper.bucket if isinstance(link, OutgoingLink) else None)
 
     def _verify_identity(self, identity: Identity, node: int) -> None:
         name, expected_name = identity.name, self.state.get_node_name(node)

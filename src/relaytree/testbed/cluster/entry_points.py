@@ -1,7 +1,7 @@
 """What each forked process of a local cluster runs.
 
-Node code is imported before the fork, so that all nodes share its memory pages and start in milliseconds. The other
-roles load numpy, which a node must not inherit, so they are imported after the fork.
+Node code and its compiled kernels are loaded before the fork, so that all nodes share their memory pages and start in
+milliseconds. The other roles are imported after the fork.
 """
 
 from pathlib import Path

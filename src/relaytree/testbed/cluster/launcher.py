@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import os
 import subprocess
 import sys
 import time
@@ -46,7 +47,7 @@ async def start_cluster(
     descriptor_limit = raise_descriptor_limit()
     provisioning.check_descriptor_limit(descriptor_limit, len(topology.nodes))
     # The planners then load numba's cache, and do not all compile at once. Ctrl-C must not wait for a thread.
-    show_progress("Compiling the planner (only the first start after an installation is slow)")
+    show_progress("Compiling the planner and the nodes (only the first start after an installation is slow)")
     compile_kernels()
     block, listener = provisioning.reserve_address_block()
     with listener:
@@ -121,4 +122,5 @@ def _start_supervisor(state: StateDirectory, listener_descriptor: int) -> subpro
             stderr=log_file,
             pass_fds=[listener_descriptor],
             start_new_session=True,
+            env=os.environ | {"OPENBLAS_NUM_THREADS": "1"},  # It forks, so numpy must start no thread.
         )

@@ -9,6 +9,7 @@ from multiprocessing.connection import Connection
 
 from relaytree.runtime.process_control import set_parent_death_signal
 from relaytree.testbed.virtual_time.scheduler import Scheduler
+from relaytree.testbed.virtual_time.system_calls import bind_system_calls
 
 
 def patch_clocks(scheduler: Scheduler) -> None:
@@ -31,8 +32,9 @@ def main() -> None:
     signal.signal(signal.SIGINT, signal.SIG_DFL)
     scheduler, exit_interpreter = Scheduler(), os._exit
     patch_clocks(scheduler)
+    bind_system_calls(scheduler)
     try:
-        # Imported after the patch, because modules keep references to the clock functions.
+        # Imported after the patches, because modules and kernels keep references to the functions.
         from relaytree.testbed.virtual_time.driver import serve_run
 
         serve_run(scheduler, Connection(int(sys.argv[1])))

@@ -7,29 +7,26 @@ stay in the cache, and one copy of an array expires the frames of all channels. 
 from array import array
 from bisect import bisect_right
 from collections import deque
-from dataclasses import dataclass
+from collections.abc import Sequence
 from itertools import pairwise
 from typing import NamedTuple
-from weakref import WeakValueDictionary
 
 from relaytree.model.node_plan import NO_NODE
 from relaytree.model.sizing import REPLAY_DURATION_S
 from relaytree.node.core.buffers.expiry_history import HISTORY_DURATION_S, ExpiryHistory
+from relaytree.node.core.buffers.send_queue import MessageQueue, RangeTable, SendQueue
+from relaytree.node.core.buffers.steady_kernel import QUEUE_COUNT, ROUTE_HEADER_SIZE, STAGE_SIZE, route_frames
 from relaytree.node.core.wire import FRAME_HEADER_SIZE, FRAME_ROUTING_HEADER
-from relaytree.node.interface import Buffer, ChannelListener
+from relaytree.node.interface import Buffer
 
-STAGE_SIZE = 32  # A power of two.
-
-
-@dataclass(slots=True, weakref_slot=True, eq=False)
-class Receivers:
-    """Channels with the same receivers share one instance, so that their adjacent frames are queued as one buffer."""
-
-    queues: tuple[list[Buffer], ...]
-    listener: ChannelListener | None
+_MAX_BATCH_FRAME_COUNT = 512  # Of the frames that one call of `route_frames` leaves to the interpreter.
 
 
-NO_RECEIVERS = Receivers((), None)
+class RoutedFrames(NamedTuple):
+    read_index: int  # Of the first read with a rest.
+    can_continue: bool  # That rest begins with a steady frame, for which there was no room.
+    watched_offsets: "array[int]"  # Of the frames of channels with viewers.
+    listed_offsets: "array[int]"  # Of the frames of channels with a child whose queue is a list.
 
 
 class _Checkpoint(NamedTuple):
@@ -45,20 +42,22 @@ class ChannelTable:
     """
 
     def __init__(self) -> None:
-        self.slots = array("I")  # By channel index. Valid only together with `steady_sources`.
-        self.steady_sources = [NO_NODE]  # The hot path forwards the channel's frames from this parent.
-        self.receivers = [NO_RECEIVERS]  # Valid only while the channel has a steady source.
+        self.slots = array("q")  # By channel index. Valid only together with `steady_sources`.
+        self.steady_sources = array("q", [NO_NODE])  # The hot path forwards the channel's frames from this parent.
+        self.ranges = RangeTable()
+        # A row of `_route_size` values for each slot, which is valid only while the channel has a steady source.
+        self._routes, self._route_size = array("q", [0] * ROUTE_HEADER_SIZE), ROUTE_HEADER_SIZE
+        self._watched_offsets = array("q", [0] * _MAX_BATCH_FRAME_COUNT)
+        self._listed_offsets = self._watched_offsets[:]
         self.watermarks = array("q", [0])
         self.last_sequences = array("q", [0])
         self.keyframe_sequences = array("q", [0])
         self.expired_sequences = array("q", [0])
-        # The hot path writes a frame's position to index `slot * STAGE_SIZE + sequence % STAGE_SIZE`, and calls
-        # `collect_tail` at the end of the slot's range.
-        self.staged_positions = array("q", [0] * STAGE_SIZE)
+        # The hot path writes a frame's position to index `slot * STAGE_SIZE + sequence % STAGE_SIZE`.
+        self._staged_positions = array("q", [0] * STAGE_SIZE)
         self._tails = [array("q")]
         self._tail_sequences = array("q", [0])  # Of the last frame in each tail. Later frames are staged.
         self._free_slots: list[int] = []
-        self._shared_receivers: WeakValueDictionary[frozenset[int], Receivers] = WeakValueDictionary()
         self._checkpoints: deque[_Checkpoint] = deque()
         self._expired_checkpoints: deque[_Checkpoint] = deque()  # Of the last `HISTORY_DURATION_S`, and one before.
         self._buffers: list[Buffer] = []
@@ -70,9 +69,9 @@ class ChannelTable:
         if not self._free_slots:
             self._free_slots.append(len(self._tails))
             self.steady_sources.append(NO_NODE)
-            self.receivers.append(NO_RECEIVERS)
+            self._routes.extend([0] * self._route_size)
             self._tails.append(array("q"))
-            self.staged_positions.extend([0] * STAGE_SIZE)
+            self._staged_positions.extend([0] * STAGE_SIZE)
             for counters in self._get_counter_arrays():
                 counters.append(0)
         self.slots.extend([0] * (channel + 1 - len(self.slots)))
@@ -81,7 +80,7 @@ class ChannelTable:
 
     def release_slot(self, channel: int) -> None:
         slot, self.slots[channel] = self.slots[channel], 0
-        self.steady_sources[slot], self.receivers[slot], self._tails[slot] = NO_NODE, NO_RECEIVERS, array("q")
+        self.steady_sources[slot], self._tails[slot] = NO_NODE, array("q")
         for counters in self._get_counter_arrays():
             counters[slot] = 0
         self._free_slots.append(slot)
@@ -91,20 +90,57 @@ class ChannelTable:
             self._drop_buffers(self._end_position)
             self._last_buffer = None
 
-    def set_steady_source(
-        self, slot: int, source: int, queues: list[list[Buffer]], listener: ChannelListener | None
-    ) -> None:
-        receivers = Receivers(tuple(queues), listener)
-        if listener is None:
-            receivers = self._shared_receivers.setdefault(frozenset(map(id, queues)), receivers)
-        self.steady_sources[slot], self.receivers[slot] = source, receivers
+    def set_steady_source(self, slot: int, source: int, queues: Sequence[MessageQueue], is_watched: bool) -> None:
+        rows = [queue.row for queue in queues if isinstance(queue, SendQueue)]
+        route = array("q", [is_watched, len(rows) < len(queues), len(rows), *rows])
+        if len(route) > self._route_size:
+            old_routes, old_size, self._route_size = self._routes, self._route_size, 2 * len(route)
+            self._routes, padding = array("q"), array("q", [0] * (self._route_size - old_size))
+            for start in range(0, len(old_routes), old_size):
+                self._routes += old_routes[start : start + old_size] + padding
+        self._routes[slot * self._route_size : slot * self._route_size + len(route)] = route
+        self.steady_sources[slot] = source
+
+    def route_frames(self, data: Buffer, reads: "array[int]", first_read: int) -> RoutedFrames:
+        """Buffer the next steady frames of `reads`, and stage them for the links. See `steady_kernel`."""
+        ranges = self.ranges
+        buffer_index = ranges.add_buffer(data)
+        read_index, full_slot, watched_count, listed_count = route_frames(
+            data,
+            ranges.buffer_addresses[buffer_index],
+            self.store_buffer(data),
+            buffer_index,
+            reads,
+            first_read,
+            self.slots,
+            self.steady_sources,
+            self.watermarks,
+            self.last_sequences,
+            self.keyframe_sequences,
+            self._tail_sequences,
+            self._staged_positions,
+            self._routes,
+            self._route_size,
+            ranges.queues,
+            ranges.ranges,
+            self._watched_offsets,
+            self._listed_offsets,
+        )
+        if full_slot:
+            self.collect_tail(full_slot)
+            ranges.reserve_ranges(self._routes[full_slot * self._route_size + QUEUE_COUNT])
+        watched_offsets, listed_offsets = self._watched_offsets[:watched_count], self._listed_offsets[:listed_count]
+        return RoutedFrames(read_index, full_slot > 0, watched_offsets, listed_offsets)
 
     def collect_tail(self, slot: int) -> "array[int]":
         """Return the positions of the consecutive frames that end at the last sequence number."""
         tail, tail_sequence, last_sequence = self._tails[slot], self._tail_sequences[slot], self.last_sequences[slot]
         if last_sequence > tail_sequence:
-            index = slot * STAGE_SIZE + (tail_sequence + 1) % STAGE_SIZE
-            tail += self.staged_positions[index : index + last_sequence - tail_sequence]
+            row, start = slot * STAGE_SIZE, (tail_sequence + 1) % STAGE_SIZE
+            end = start + last_sequence - tail_sequence
+            tail += self._staged_positions[row + start : row + min(end, STAGE_SIZE)]
+            if end > STAGE_SIZE:
+                tail += self._staged_positions[row : row + end - STAGE_SIZE]
             self._tail_sequences[slot] = last_sequence
         return tail
 

@@ -19,6 +19,7 @@ from relaytree.node.core.wire import (
     decode_parent_message,
     is_end_of_frame,
 )
+from relaytree.node.interface import Buffer
 from relaytree.node.timing import (
     AVOIDANCE_DURATION_S,
     CHECK_INTERVAL_S,
@@ -46,6 +47,10 @@ class IncomingLinkManager:
         self.partial_links: set[IncomingLink] = set()  # Their last read ended inside a message, such as a keyframe.
         # The longest recent stall of the node. It means an overloaded machine, to which repairs would only add load.
         self._stall_s = self._stall_time_s = 0.0
+        # Of the present call of `receive_from_sources`.
+        self._read_time_s = 0.0
+        self._parsed_links: dict[IncomingLink, None] = {}
+        self._errors: list[str] = []
 
     def attach_source(self, source: int, epoch: int, connection: Connection | None) -> IncomingLink | None:
         """Take the result of `Environment.connect_to_source`. Return the link, or None if the connection is closed."""
@@ -77,27 +82,31 @@ class IncomingLinkManager:
         link.failure_count += 1
         self.reconnect_times_s[link] = node.clock() + delay_s * node.generator.uniform(0.75, 1.25)
 
-    def receive_from_sources(self, reads: Sequence[frames.Read], now_s: float) -> None:
-        """Handle the bytes of `reads`, which must never change.
+    def receive_from_sources(self, data: Buffer, reads: Sequence[frames.Read], now_s: float) -> None:
+        """Handle the ranges `reads` of `data`, which must never change. Each link occurs at most once.
 
         A link with invalid bytes is closed. Its `LinkProtocolError` is raised after the other reads are handled.
         """
         recent_time_s, total_size = now_s - stale_frames.MIN_SILENCE_S, 0
-        for link, _, offset, end in reads:
+        for link, offset, end in reads:
             if link.receive_time_s < recent_time_s or link.is_silent:
                 self._end_silence(link, now_s - link.receive_time_s)
             link.receive_time_s, size = now_s, end - offset
             link.received_size += size
             total_size += size
         self._node.counters.received_bytes += total_size
-        remaining_reads, errors = iter(reads), []
-        while (read := frames.forward_steady_frames(self._node.channel_table, remaining_reads)) is not None:
-            try:
-                self._parse_messages(read, now_s)
-            except LinkProtocolError as error:
-                self.close_link(read[0])
-                errors.append(f"{self._node.get_node_name(read[0].source)}: {error}")
-        if errors:
+        self._read_time_s = now_s
+        frames.forward_steady_frames(self._node, data, reads, self._handle_rest)
+        while self._parsed_links:
+            link, _ = self._parsed_links.popitem()
+            link.bottleneck.record_read(link.parser.missing_size > 0, now_s)
+            if link.parser.missing_size:
+                self.partial_links.add(link)
+                self._node.overload.record_queue_sign(now_s)
+            else:
+                self.partial_links.discard(link)
+        if self._errors:
+            errors, self._errors = self._errors, []
             raise LinkProtocolError("; ".join(errors))
 
     def _end_silence(self, link: IncomingLink, silence_s: float) -> None:
@@ -110,27 +119,31 @@ class IncomingLinkManager:
             link.is_silent = False
             self._handle_reachable_source(link)
 
-    def _parse_messages(self, read: frames.Read, now_s: float) -> None:
-        """Handle a read whose first message is incomplete, or is not a live frame of a steady channel."""
-        link, data, offset, end = read
+    def _handle_rest(self, link: IncomingLink, data: Buffer, offset: int, end: int) -> int:
+        """Take a message that is incomplete or no steady frame, and those up to the next frame. Return their end."""
         if link.connection is None:  # An earlier read was invalid.
-            return
-        parser, table = link.parser, self._node.channel_table
-        while offset < end:
-            message, offset = parser.read_message(data, offset, end)
-            if message is not None and (
-                message[0] or frames.forward_steady_frames(table, [(link, message, 0, len(message))])
-            ):
-                self._handle_parent_message(link, message, now_s)
-            if offset < end and data[offset] == MessageKind.FRAME:
-                rest = frames.forward_steady_frames(table, [(link, data, offset, end)])
-                offset = end if rest is None else rest[2]
-        link.bottleneck.record_read(parser.missing_size > 0, now_s)
-        if parser.missing_size:
-            self.partial_links.add(link)
-            self._node.overload.record_queue_sign(now_s)
-        else:
-            self.partial_links.discard(link)
+            return end
+        parser, now_s = link.parser, self._read_time_s
+        try:
+            while True:
+                is_continued = parser.missing_size > 0
+                message, offset = parser.read_message(data, offset, end)
+                if message is not None and is_continued and message[0] == MessageKind.FRAME:
+                    frames.forward_steady_frames(self._node, message, [(link, 0, len(message))], self._handle_frame)
+                elif message is not None:
+                    self._handle_parent_message(link, message, now_s)
+                if offset == end or (data[offset] == MessageKind.FRAME and not parser.missing_size):
+                    break
+        except LinkProtocolError as error:
+            self.close_link(link)
+            self._errors.append(f"{self._node.get_node_name(link.source)}: {error}")
+            return end
+        self._parsed_links[link] = None
+        return offset
+
+    def _handle_frame(self, link: IncomingLink, frame: Buffer, _offset: int, end: int) -> int:
+        self._handle_parent_message(link, bytes(frame), self._read_time_s)
+        return end
 
     def _handle_parent_message(self, link: IncomingLink, data: bytes, now_s: float) -> None:
         if data[0] == MessageKind.CONTROL:

@@ -111,7 +111,8 @@ class OutgoingLinkManager:
         for target, row in rows.items():
             if target not in links:
                 if target not in self._shapers:
-                    self._shapers[target] = Shaper(node.clock, is_new_link=self._epoch is not None)
+                    queue = node.channel_table.ranges.create_queue()
+                    self._shapers[target] = Shaper(node.clock, queue, is_new_link=self._epoch is not None)
                 links[target] = OutgoingLink(target, row, self._shapers[target])
                 links[target].shaper.set_rate(row.limit_kbps)
             link = links[target]
@@ -126,26 +127,36 @@ class OutgoingLinkManager:
         `read_time_s` is when the connections were read. After a pause since then, they must be read again first,
         because a link that its target has closed may have lost its reservation.
         """
-        delay_s, clock, deadline_s = math.inf, self._node.clock, read_time_s + _MAX_READ_AGE_S
+        delay_s, writes, writing_shapers = math.inf, [], []
         for link in self._node.active_outgoing_links:
-            shaper = link.shaper
             if link.paced_queues:
                 delay_s = min(delay_s, paced_subscriptions.release_messages(self._node, link, now_s))
             if link.overdrafts:
                 delay_s = min(delay_s, overdrafts.release_messages(self._node, link, now_s))
             if link.deferred_frames.deferrals or link.deferred_frames.size_bytes:
                 delay_s = min(delay_s, replays.release_live_frames(self._node, link, now_s))
-            if shaper.queue or shaper.has_backlog:
+        for link in self._node.active_outgoing_links:
+            shaper = link.shaper
+            if shaper.has_backlog or shaper.queue:
                 # The child measures its lag by them, so requested frames without one would look like a queue.
                 if link.heartbeat_time_s <= now_s and (shaper.queue or not shaper.backlog_bytes):
-                    shaper.queue.insert(0, self._node.create_heartbeat(link))
-                if clock() > deadline_s:
-                    return 0.0
-                link_delay_s = shaper.flush(now_s)
+                    shaper.queue.prepend(self._node.create_heartbeat(link))
+                if (write := shaper.start_flush(now_s)) is not None:
+                    writes.append(write)
+                    writing_shapers.append(shaper)
+                else:
+                    delay_s = min(delay_s, shaper.compute_flush_delay_s(now_s))
+                    if shaper.backlog_bytes:
+                        self.token_wait_end_s = now_s + TOKEN_WAIT_DURATION_S
+        if writes:
+            sent_sizes = self._node.environment.send_writes(writes, read_time_s + _MAX_READ_AGE_S)
+            for shaper, sent_size in zip(writing_shapers, sent_sizes, strict=True):
+                if (link_delay_s := shaper.finish_flush(sent_size, now_s)) < delay_s:
+                    delay_s = link_delay_s
                 if shaper.backlog_bytes:
                     self.token_wait_end_s = now_s + TOKEN_WAIT_DURATION_S
-                if link_delay_s < delay_s:
-                    delay_s = link_delay_s
+        if self._node.channel_table.ranges.buffers:
+            self._node.channel_table.ranges.release_buffers()
         return delay_s
 
     def handle_own_stall(self, stall_s: float) -> None:

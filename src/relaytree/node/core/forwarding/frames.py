@@ -1,13 +1,14 @@
 """Forwarding of frames and keepalives from parents to children and viewers."""
 
-from collections.abc import Iterable
+from array import array
+from collections.abc import Callable, Sequence
 
 import msgspec
 
-from relaytree.model.records import KEYFRAME_FLAG, MAX_FRAME_SIZE_BYTES
-from relaytree.node.core.buffers.channel_table import NO_RECEIVERS, STAGE_SIZE, ChannelTable, Receivers
+from relaytree.model.records import KEYFRAME_FLAG
 from relaytree.node.core.buffers.fragments import PartialFrame
 from relaytree.node.core.buffers.paced_queue import PacingState
+from relaytree.node.core.buffers.steady_kernel import NO_SOURCE, OFFSET, READ_FIELD_COUNT, SOURCE
 from relaytree.node.core.forwarding import paced_subscriptions, replays, spare_rates
 from relaytree.node.core.forwarding.stale_frames import check_frame_staleness
 from relaytree.node.core.state import Channel, Downstream, IncomingLink, NodeState, Upstream
@@ -25,67 +26,51 @@ from relaytree.node.core.wire import (
 )
 from relaytree.node.interface import Buffer
 
-Read = tuple[IncomingLink, Buffer, int, int]  # The link received the buffer's bytes from an offset to an end.
+Read = tuple[IncomingLink, int, int]  # The link received a buffer's bytes from an offset to an end.
 
 _unpack_header = FRAME_ROUTING_HEADER.unpack_from
 
 
-def forward_steady_frames(table: ChannelTable, reads: Iterable[Read]) -> Read | None:
-    """The hot path: forward live frames of steady channels. At any other message, return the rest of its read.
+def forward_steady_frames(
+    node: NodeState, data: Buffer, reads: Sequence[Read], handle_rest: Callable[[IncomingLink, Buffer, int, int], int]
+) -> None:
+    """The hot path: forward the live frames of steady channels in `reads`, whose links are distinct.
 
-    A steady channel has one healthy upstream and no waiting request, so no state depends on its frames.
+    A steady channel has one healthy upstream and no waiting request, so no state depends on its frames. At any other
+    message, `handle_rest` gets the rest of the read, and returns the offset at which the hot path continues.
     """
-    slots, sources, all_receivers = table.slots, table.steady_sources, table.receivers
-    last_sequences, watermarks, staged_positions = table.last_sequences, table.watermarks, table.staged_positions
-    channel_count, stage_mask = len(slots), STAGE_SIZE - 1
-    data: Buffer = b""
-    # The frames from `run_offset` to `offset` are not yet queued for `receivers`. A run can span adjacent reads.
-    receivers, run_offset, offset, position = NO_RECEIVERS, 0, 0, 0
-    for link, read_data, read_offset, end in reads:
-        if read_offset != offset or read_data is not data:
-            _queue_run(receivers, data, run_offset, offset)
-            receivers, data, offset, position = NO_RECEIVERS, read_data, read_offset, table.store_buffer(read_data)
-        source, last_offset = link.source, -1 if link.parser.missing_size else end - FRAME_HEADER_SIZE
-        while offset <= last_offset:
-            kind, index, watermark, flags, length, sequence = _unpack_header(data, offset)
-            frame_end = offset + FRAME_HEADER_SIZE + length
-            if kind or frame_end > end or index >= channel_count or length > MAX_FRAME_SIZE_BYTES:
-                break
-            slot = slots[index]
-            if sources[slot] != source or sequence != last_sequences[slot] + 1 or watermark < watermarks[slot]:
-                break
-            last_sequences[slot], watermarks[slot] = sequence, watermark
-            stage_index = sequence & stage_mask
-            staged_positions[slot * STAGE_SIZE + stage_index] = position + offset
-            if stage_index == stage_mask:
-                table.collect_tail(slot)
-            if flags and flags & KEYFRAME_FLAG:
-                table.keyframe_sequences[slot] = sequence
-            if all_receivers[slot] is not receivers:
-                if receivers.queues:  # `_queue_run`, without the cost of a call for each frame.
-                    run = data[run_offset:offset]
-                    for queue in receivers.queues:
-                        queue.append(run)
-                receivers, run_offset = all_receivers[slot], offset
-                if (listener := receivers.listener) is not None:
-                    frame = data[offset:frame_end]
-                    for queue in receivers.queues:
-                        queue.append(frame)
-                    receivers = NO_RECEIVERS
-                    listener.handle_frame(sequence, frame)
-            offset = frame_end
-        if offset < end:
-            _queue_run(receivers, data, run_offset, offset)
-            return link, data, offset, end
-    _queue_run(receivers, data, run_offset, offset)
-    return None
+    rows, index = array("q"), 0
+    for link, offset, end in reads:
+        rows.extend((NO_SOURCE if link.parser.missing_size else link.source, offset, end))
+    while index < len(reads):
+        index, can_continue, watched_offsets, listed_offsets = node.channel_table.route_frames(data, rows, index)
+        if listed_offsets:
+            _append_to_lists(node, data, listed_offsets)
+        if watched_offsets:
+            deliver_frames(node, data, watched_offsets)
+        if index < len(reads) and not can_continue:
+            (link, _, end), row = reads[index], index * READ_FIELD_COUNT
+            offset = handle_rest(link, data, rows[row + OFFSET], end)
+            rows[row + SOURCE], rows[row + OFFSET] = link.source, offset
+            index += offset == end
 
 
-def _queue_run(receivers: Receivers, data: Buffer, offset: int, end: int) -> None:
-    if receivers.queues:
-        run = data[offset:end]
-        for queue in receivers.queues:
-            queue.append(run)
+def _append_to_lists(node: NodeState, data: Buffer, offsets: Sequence[int]) -> None:
+    for offset in offsets:
+        _, index, _, _, length, _ = _unpack_header(data, offset)
+        frame = data[offset : offset + FRAME_HEADER_SIZE + length]
+        for queue in node.channels[index].children.queues:
+            if isinstance(queue, list):
+                queue.append(frame)
+
+
+def deliver_frames(node: NodeState, data: Buffer, offsets: Sequence[int]) -> None:
+    """Give the steady frames at `offsets` to their channels' viewers."""
+    channels = node.channels
+    for offset in offsets:
+        _, index, _, _, length, sequence = _unpack_header(data, offset)
+        if (listener := channels[index].viewers.listener) is not None:
+            listener.handle_frame(sequence, data[offset : offset + FRAME_HEADER_SIZE + length])
 
 
 def receive_watermark(upstream: Upstream, watermark: int) -> None:

@@ -50,7 +50,7 @@ class DeferredFrames:
             return math.inf
         entry, tokens = shaper.replay_queue.get_next_frame(now_s), 0.0
         if entry is None or entry.priority is not Purpose.LIVE:
-            tokens = shaper.bucket.refill_tokens(now_s) - shaper.backlog_bytes - sum(map(len, shaper.queue))
+            tokens = shaper.bucket.refill_tokens(now_s) - shaper.backlog_bytes - shaper.queue.size_bytes
         while heap and (tokens > 0 or heap[0][0] <= now_s):
             _, _, deferral, message = heapq.heappop(heap)
             self.size_bytes -= len(message)

@@ -15,6 +15,7 @@ from relaytree.model.rate_requests import Purpose
 from relaytree.model.sizing import BURST_DURATION_S, BURST_SIZE_BYTES, Load, compute_burst_kbit
 from relaytree.model.token_bucket import TokenBucket
 from relaytree.node.core.buffers.replay_queue import QueuedFrame, ReplayQueue
+from relaytree.node.core.buffers.send_queue import NO_QUEUE, NOT_SENT, SendQueue
 from relaytree.node.core.wire import (
     FRAGMENT_HEADER_SIZE,
     FRAME_ROUTING_HEADER,
@@ -30,7 +31,6 @@ from relaytree.node.timing import RESPONSE_MARGIN_S, SUSPICION_TIMEOUT_S
 
 Clock = Callable[[], float]
 
-MAX_BUFFER_COUNT = 1024  # IOV_MAX
 # A link that waits for tokens sends at least this often, so that its receiver never takes it for silent.
 MAX_TOKEN_WAIT_S = 0.02
 TOKEN_WAIT_DURATION_S = 1.25 * MAX_TOKEN_WAIT_S  # Outlasts the pause between two fragments.
@@ -66,6 +66,10 @@ class Connection(Protocol):
     def close(self) -> None: ...
 
 
+# The connection is to be given the buffers, and then the staged ranges of the queue with that row.
+Write = tuple[Connection, Sequence[Buffer], int]
+
+
 def _get_frame_key(message: Buffer) -> tuple[int, int] | None:
     """Return the channel and the sequence number of a frame or fragment, or None for a control message."""
     if message[0] == MessageKind.CONTROL:
@@ -75,7 +79,7 @@ def _get_frame_key(message: Buffer) -> tuple[int, int] | None:
 
 
 class Shaper:
-    def __init__(self, clock: Clock, is_new_link: bool) -> None:
+    def __init__(self, clock: Clock, queue: SendQueue, is_new_link: bool) -> None:
         self._clock = clock
         # A link that is older than this process starts empty: a previous process may have sent a burst of any size.
         self.bucket = TokenBucket(clock())
@@ -88,8 +92,8 @@ class Shaper:
         self.empty_time_s = -math.inf  # Of the latest check that found no backlog waiting for tokens.
         self.burst_end_s = -math.inf  # Until this time, a backlog results from what the publishers sent.
         self.connection: Connection | None = None
-        # Live messages since the last flush. The hot path appends to this list, also several frames as one buffer.
-        self.queue: list[Buffer] = []
+        self.queue = queue
+        self._write_size = self._wire_size = 0  # Of the write that has started.
         self.has_backlog = False  # A flush is required even if `queue` is empty.
         self.backlog_bytes = 0
         self._backlog: deque[Buffer] = deque()
@@ -155,7 +159,7 @@ class Shaper:
 
     def compute_spare_bytes(self, burst_bytes: float, now_s: float) -> float:
         """Return the tokens that neither the queued messages nor a burst of `burst_bytes` require."""
-        tokens = self.bucket.refill_tokens(now_s) - self.backlog_bytes - sum(map(len, self.queue))
+        tokens = self.bucket.refill_tokens(now_s) - self.backlog_bytes - self.queue.size_bytes
         return tokens - self._limit_reserve_bytes(burst_bytes)
 
     def compute_token_wait_s(self, now_s: float) -> float:
@@ -197,23 +201,16 @@ class Shaper:
         self.backlog_bytes = sum(map(len, self._backlog))
         return list(frames.values())
 
-    def flush(self, now_s: float) -> float:
-        """Send what the bucket allows. Return the delay until the next flush, which is infinite if nothing is left."""
+    def start_flush(self, now_s: float) -> Write | None:
+        """Return what the bucket allows. Its result must reach `finish_flush` before anything else is queued."""
         connection, queue = self.connection, self.queue
         assert connection is not None
-        size = sum(map(len, queue))
-        if not self.has_backlog and len(queue) <= MAX_BUFFER_COUNT:
-            wire_size = connection.compute_wire_size(size)
+        if not self.has_backlog:
+            self._write_size = size = queue.size_bytes
+            self._wire_size = wire_size = connection.compute_wire_size(size)
             if wire_size <= self.bucket.tokens or wire_size <= self.bucket.refill_tokens(now_s):
-                sent_size = connection.send_buffers(queue)
-                if sent_size == size:
-                    self.charge_bytes(wire_size)
-                    queue.clear()
-                    return math.inf
-                self._move_queue_to_backlog(size)
-                self._finish_write(connection, sent_size, size)
-                return 0.0
-        self._move_queue_to_backlog(size)
+                return connection, queue.messages, queue.row
+        self._move_queue_to_backlog()
         self.bucket.refill_tokens(now_s)
         if self._is_last_write_short:  # The bucket may have refilled while the process was stopped.
             self._limit_tokens()
@@ -221,15 +218,27 @@ class Shaper:
         budget = 2 * int(tokens) - connection.compute_wire_size(int(tokens)) if tokens > 0 else 0
         if not self.is_socket_limited(now_s):
             self._add_fragments(budget, now_s)
-        while self._backlog and budget > 0:
-            buffers, size = self._select_buffers(budget)
-            if not self._finish_write(connection, connection.send_buffers(buffers), size):
-                return 0.0
-            budget -= connection.compute_wire_size(size)
-        return self._compute_flush_delay_s(now_s)
+        if not self._backlog or budget <= 0:
+            return None
+        buffers, self._write_size = self._select_buffers(budget)
+        return connection, buffers, NO_QUEUE
 
-    def _move_queue_to_backlog(self, size: int) -> None:
-        for buffer in self.queue:
+    def finish_flush(self, sent_size: int, now_s: float) -> float:
+        """Return the delay until the next flush, which is infinite if nothing is left."""
+        if sent_size == self._write_size and not self.has_backlog:
+            self.charge_bytes(self._wire_size)
+            self.queue.clear()
+            return math.inf
+        if sent_size == NOT_SENT:
+            return 0.0
+        assert self.connection is not None
+        self._move_queue_to_backlog()
+        is_complete = self._finish_write(self.connection, sent_size, self._write_size)
+        return self.compute_flush_delay_s(now_s) if is_complete else 0.0
+
+    def _move_queue_to_backlog(self) -> None:
+        size = self.queue.size_bytes
+        for buffer in self.queue.collect_messages():
             self._backlog.extend(split_frames(buffer))
         self.backlog_bytes += size
         self.live_bytes += size
@@ -238,7 +247,7 @@ class Shaper:
         self.has_backlog = True
 
     def _select_buffers(self, budget: int) -> tuple[list[Buffer], int]:
-        """Return the first `budget` bytes of the backlog, or as many as one write takes, and their number."""
+        """Return the first `budget` bytes of the backlog, and their number."""
         buffers: list[Buffer] = []
         size = 0
         for buffer in self._backlog:
@@ -248,7 +257,7 @@ class Shaper:
                 return [*buffers, memoryview(buffer)[: budget - size]], budget
             buffers.append(buffer)
             size += len(buffer)
-            if size == budget or len(buffers) == MAX_BUFFER_COUNT:
+            if size == budget:
                 break
         return buffers, size
 
@@ -324,7 +333,8 @@ class Shaper:
             if is_end_of_frame(fragment):
                 entry.frame, entry.is_sent = None, True
 
-    def _compute_flush_delay_s(self, now_s: float) -> float:
+    def compute_flush_delay_s(self, now_s: float) -> float:
+        """Call this instead of `finish_flush` if `start_flush` has returned None."""
         if self._backlog:
             return min(self.bucket.compute_wait_s(len(self._backlog[0])), MAX_TOKEN_WAIT_S)
         if (entry := self.replay_queue.get_next_frame(now_s)) is not None:

@@ -68,7 +68,7 @@ class DownstreamManager:
 
     def handle_message(self, link: OutgoingLink, message: ChildMessage) -> None:
         if isinstance(message, Ping):
-            link.shaper.queue.insert(0, self._node.create_heartbeat(link, message.send_time_ms))
+            link.shaper.queue.prepend(self._node.create_heartbeat(link, message.send_time_ms))
             return
         if isinstance(message, LagReport):
             self._handle_lag_report(link, message)

@@ -18,7 +18,6 @@ MAX_RECORDS_PER_KEY = 1 << 23  # Section 5.5 allows 2^24.5 with AES-GCM.
 HEADER = struct.Struct("!3sH")
 MAX_PLAINTEXT_BYTES = 1 << 14
 _TAG_SIZE_BYTES = 16
-_RECORD_OVERHEAD_BYTES = HEADER.size + 1 + _TAG_SIZE_BYTES
 _MAX_CIPHERTEXT_BYTES = MAX_PLAINTEXT_BYTES + 1 + _TAG_SIZE_BYTES
 _NONCE_SIZE_BYTES = 12
 _HEADER_PREFIX = b"\x17\x03\x03"
@@ -33,10 +32,6 @@ PlainRecord = tuple[bytes, bytes]  # The header and the inner plaintext.
 KeyState = tuple[str, bytes, int]  # The arguments of a `RecordSealer` or `RecordOpener`.
 
 
-def compute_sealed_size(size: int) -> int:
-    return size + (size + MAX_PLAINTEXT_BYTES - 1) // MAX_PLAINTEXT_BYTES * _RECORD_OVERHEAD_BYTES
-
-
 class _TrafficKey:
     """One direction of a session, whose next record has the number `sequence`."""
 
@@ -45,11 +40,6 @@ class _TrafficKey:
     def __init__(self, cipher_suite: str, secret: bytes, sequence: int) -> None:
         self._cipher_suite, self._secret, self._sequence = cipher_suite, secret, sequence
         self._derive_key()
-
-    def take_state(self) -> KeyState:
-        """Return the state for another process. This object is unusable afterwards, so no nonce can be used twice."""
-        del self._cipher
-        return self._cipher_suite, self._secret, self._sequence
 
     def _update_key(self) -> None:
         """Section 7.2."""

@@ -11,7 +11,14 @@ from cryptography.exceptions import UnsupportedAlgorithm
 from cryptography.hazmat.primitives import serialization
 from OpenSSL import SSL
 
-from relaytree.node.io.tls.records import CIPHER_SUITES, HEADER, MAX_PLAINTEXT_BYTES, RecordOpener, RecordSealer
+from relaytree.node.io.tls.records import (
+    CIPHER_SUITES,
+    HEADER,
+    MAX_PLAINTEXT_BYTES,
+    KeyState,
+    RecordOpener,
+    RecordSealer,
+)
 
 CERTIFICATE_ERRORS = (ValueError, TypeError, UnsupportedAlgorithm, x509.InvalidVersion, SSL.Error, OSError)
 _READ_SIZE_BYTES = 1 << 16
@@ -86,13 +93,17 @@ class TlsSession:
             self._connection.shutdown()
         return self._take_output()
 
-    def take_traffic_keys(self) -> tuple[RecordSealer, RecordOpener]:
-        """Take over a TLS 1.3 session with another node that has received nothing after its handshake."""
+    def take_traffic_keys(self) -> tuple[KeyState, KeyState]:
+        """Return the sending and the receiving key of a link that has received nothing after its handshake.
+
+        This object encrypts nothing afterwards, so no nonce can be used twice.
+        """
         cipher_suite = self._connection.get_cipher_name()
         assert self.is_established and not self._has_tried_takeover and cipher_suite is not None
         self._has_tried_takeover = True
-        self.sealer = RecordSealer(cipher_suite, self._secrets[_SECRET_LABELS[self._is_server]], self._record_count)
-        return self.sealer, RecordOpener(cipher_suite, self._secrets[_SECRET_LABELS[not self._is_server]], 0)
+        self._connection.set_shutdown(SSL.SENT_SHUTDOWN)
+        secrets = [self._secrets[_SECRET_LABELS[is_server]] for is_server in (self._is_server, not self._is_server)]
+        return (cipher_suite, secrets[0], self._record_count), (cipher_suite, secrets[1], 0)
 
     def _encrypt_in_openssl(self, data: bytes) -> bytes:
         assert self.sealer is None

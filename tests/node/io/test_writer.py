@@ -1,29 +1,35 @@
-"""Output without a copy: the receiver gets the original bytes, however late it reads them."""
+"""Batches of writes: the receiver gets the original bytes, however late it reads them and whichever thread wrote."""
 
 import contextlib
-import ctypes
-import errno
+import math
+import os
 import random
 import socket
+import threading
+import time
 
 import pytest
 
-from relaytree.node.io import splicer
-from relaytree.node.io.connections import PlainConnection
+from relaytree.node.core.buffers.send_queue import NO_QUEUE, NOT_SENT, RangeTable
+from relaytree.node.io import record_kernels, writer
 from relaytree.node.io.receive_arena import BLOCK_SIZE, MIN_READ_SIZE, ReceiveArena
-from relaytree.node.io.splicer import MIN_SPLICE_SIZE, Splicer
+from relaytree.node.io.write_kernels import MIN_SPLICE_SIZE
+from relaytree.node.io.writer import BatchWriter
+from tests.support.connections import Reader, connect_sockets, create_connection, create_key_state
+
+SOCKET_BUFFER_SIZE = 512 << 10
 
 
 @pytest.fixture
 def link():
     with socket.create_server(("127.0.0.1", 0)) as listener, socket.socket() as receiver:
-        receiver.setsockopt(socket.SOL_SOCKET, socket.SO_RCVBUF, 4 * MIN_SPLICE_SIZE)
+        receiver.setsockopt(socket.SOL_SOCKET, socket.SO_RCVBUF, SOCKET_BUFFER_SIZE)
         receiver.settimeout(5)
         receiver.connect(listener.getsockname())
-        with contextlib.closing(PlainConnection(listener.accept()[0])) as sender:
-            sender.socket.setsockopt(socket.SOL_SOCKET, socket.SO_SNDBUF, 4 * MIN_SPLICE_SIZE)
-            sender.splicer = Splicer()
-            with contextlib.closing(sender.splicer):
+        with contextlib.closing(create_connection(listener.accept()[0])) as sender:
+            sender.socket.setsockopt(socket.SOL_SOCKET, socket.SO_SNDBUF, SOCKET_BUFFER_SIZE)
+            sender.writer.open_pipes()
+            with contextlib.closing(sender.writer):
                 yield sender, receiver
 
 
@@ -87,9 +93,13 @@ def test_block_is_reused_once_the_receiver_has_confirmed_it(link):
     assert any(block is first_block for block in overwrite_blocks(arena))
 
 
-@pytest.mark.parametrize("pipe_size", [4096, 1 << 16, splicer.PIPE_SIZE])
-def test_partial_writes_of_mixed_buffers_keep_the_stream_intact(link, monkeypatch, pipe_size):
-    monkeypatch.setattr(splicer, "PIPE_SIZE", pipe_size)
+@pytest.fixture(params=[4096, 1 << 16, writer.PIPE_SIZE])
+def pipe_size(request, monkeypatch):
+    monkeypatch.setattr(writer, "PIPE_SIZE", request.param)
+    return request.param
+
+
+def test_partial_writes_of_mixed_buffers_keep_the_stream_intact(pipe_size, link):
     (sender, receiver), arena, generator = link, ReceiveArena(), random.Random(pipe_size)
     partial_write_count = 0
     for _ in range(60):
@@ -103,21 +113,56 @@ def test_partial_writes_of_mixed_buffers_keep_the_stream_intact(link, monkeypatc
 
 def test_write_to_a_reset_connection_leaves_no_bytes_in_the_pipe(link):
     (sender, receiver), arena, data = link, ReceiveArena(), random.randbytes(MIN_SPLICE_SIZE)
-    closed_sender = PlainConnection(socket.socket())
-    closed_sender.splicer = sender.splicer
+    closed_sender = create_connection(socket.socket(), writer=sender.writer)
     with contextlib.closing(closed_sender):
         assert closed_sender.send_buffers([store_data(arena, bytes(MIN_SPLICE_SIZE))]) == 0
     assert sender.send_buffers([store_data(arena, data)]) == len(data)
     assert read_exactly(receiver, len(data)) == data
 
 
-def test_connection_copies_if_the_system_refuses_vmsplice(link, monkeypatch):
-    def refuse_call(*_):
-        ctypes.set_errno(errno.ENOSYS)
-        return -1
-
-    monkeypatch.setattr(splicer, "_vmsplice", refuse_call)
+def test_connection_copies_if_the_system_refuses_vmsplice(link):
     (sender, receiver), data = link, random.randbytes(MIN_SPLICE_SIZE)
-    view = store_data(ReceiveArena(), data)
-    assert [sender.send_buffers([view]) for _ in range(2)] == [0, len(data)]
-    assert read_exactly(receiver, len(data)) == data
+    _, pipe_writer, null_descriptor = sender.writer._workspaces[0]._descriptors
+    os.dup2(null_descriptor, pipe_writer)
+    for _ in range(2):
+        view = store_data(ReceiveArena(), data)
+        assert sender.send_buffers([view]) == len(data)
+        view[:] = bytes(len(data))
+        assert read_exactly(receiver, len(data)) == data
+
+
+def test_write_is_not_attempted_after_its_deadline(link):
+    sender, receiver = link
+    for data, timeout_s, expected_size in ((b"late", -0.001, NOT_SENT), (b"timely", 60, 6)):
+        sizes = sender.writer.send_writes([(sender, [data], NO_QUEUE)], time.monotonic() + timeout_s)
+        assert list(sizes) == [expected_size]
+    assert read_exactly(receiver, 6) == b"timely"
+
+
+@pytest.mark.parametrize("cipher_suite", [None, "TLS_AES_128_GCM_SHA256", "TLS_CHACHA20_POLY1305_SHA256"])
+def test_helper_threads_keep_every_stream_intact(monkeypatch, cipher_suite):
+    monkeypatch.setattr(record_kernels, "MAX_RECORDS_PER_KEY", 50)
+    arena, reader, generator, data = ReceiveArena(), Reader(), random.Random(1), random.randbytes(BLOCK_SIZE)
+    view, thread_count = store_data(arena, data), threading.active_count()
+    with contextlib.ExitStack() as stack:
+        batch_writer, links = stack.enter_context(contextlib.closing(BatchWriter(RangeTable(), 4))), []
+        for _ in range(24):
+            key_state = cipher_suite and create_key_state(cipher_suite)
+            sockets = stack.enter_context(connect_sockets())
+            links.append([create_connection(tcp_socket, key_state, batch_writer) for tcp_socket in sockets])
+        for _ in range(12):
+            starts = [generator.randrange(BLOCK_SIZE // 2) for _ in links]
+            writes = [
+                (sender, [view[start : start + 99], data[start + 99 : start + 200], view[start + 200 :]], NO_QUEUE)
+                for (sender, _), start in zip(links, starts, strict=True)
+            ]
+            sizes = batch_writer.send_writes(writes, math.inf)
+            for (sender, receiver), start, size in zip(links, starts, sizes, strict=True):
+                received_data = b""
+                while len(received_data) < size:
+                    sender.handle_writable()
+                    received_data += reader.read_bytes(receiver)
+                    assert not reader.closed_items
+                assert size > 0 and received_data == data[start : start + size]
+        assert threading.active_count() == thread_count + 3
+    assert threading.active_count() == thread_count

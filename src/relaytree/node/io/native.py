@@ -1,0 +1,83 @@
+"""The functions of libc and libcrypto that compiled code calls, and its access to memory by address.
+
+Kernels refer to each function by a symbol, so their machine code can be cached. Pointers are passed as integers.
+"""
+
+import ctypes
+import ssl  # noqa: F401  It loads the interpreter's own libcrypto, which is then found by its name.
+from typing import Any
+
+import llvmlite.binding  # type: ignore[import-untyped]
+import numba
+import numpy as np
+from numba import types
+from numba.extending import intrinsic
+
+from relaytree.jit.kernels import compile_function
+
+_CRYPTO_LIBRARY_NAMES = "libcrypto.so.4", "libcrypto.so.3", "libcrypto.so.1.1"
+_SYMBOL_PREFIX = "relaytree_"
+_int, _word = types.int32, types.intp
+
+
+def _load_crypto_library() -> ctypes.CDLL:
+    errors = []
+    for name in _CRYPTO_LIBRARY_NAMES:
+        try:
+            return ctypes.CDLL(name)
+        except OSError as error:
+            errors.append(str(error))
+    raise ImportError(f"a node requires OpenSSL's shared library: {'; '.join(errors)}")
+
+
+libc, libcrypto = ctypes.CDLL(None), _load_crypto_library()
+
+
+def bind_function(name: str, address: int | None) -> None:
+    """Make the kernels that are imported from now on call the function at `address` for `name`."""
+    llvmlite.binding.add_symbol(_SYMBOL_PREFIX + name, address)
+
+
+def _declare_function(library: ctypes.CDLL, name: str, signature: Any) -> Any:
+    bind_function(name, ctypes.cast(library[name], ctypes.c_void_p).value)
+    return types.ExternalFunction(_SYMBOL_PREFIX + name, signature)
+
+
+clock_gettime = _declare_function(libc, "clock_gettime", _int(_int, _word))
+errno_location = _declare_function(libc, "__errno_location", types.CPointer(_int)())  # type: ignore[no-untyped-call]
+memmove = _declare_function(libc, "memmove", _word(_word, _word, _word))
+pthread_mutex_lock = _declare_function(libc, "pthread_mutex_lock", _int(_word))
+pthread_mutex_unlock = _declare_function(libc, "pthread_mutex_unlock", _int(_word))
+recv = _declare_function(libc, "recv", _word(_int, _word, _word, _int))
+sem_post = _declare_function(libc, "sem_post", _int(_word))
+sem_wait = _declare_function(libc, "sem_wait", _int(_word))
+send = _declare_function(libc, "send", _word(_int, _word, _word, _int))
+splice = _declare_function(libc, "splice", _word(_int, _word, _int, _word, _word, _int))
+vmsplice = _declare_function(libc, "vmsplice", _word(_int, _word, _word, _int))
+writev = _declare_function(libc, "writev", _word(_int, _word, _int))
+
+compute_hmac = _declare_function(libcrypto, "HMAC", _word(_word, _word, _int, _word, _word, _word, _word))
+control_cipher = _declare_function(libcrypto, "EVP_CIPHER_CTX_ctrl", _int(_word, _int, _int, _word))
+finish_cipher = _declare_function(libcrypto, "EVP_CipherFinal_ex", _int(_word, _word, _word))
+initialize_cipher = _declare_function(libcrypto, "EVP_CipherInit_ex", _int(_word, _word, _word, _word, _word, _int))
+update_cipher = _declare_function(libcrypto, "EVP_CipherUpdate", _int(_word, _word, _word, _word, _int))
+
+
+@intrinsic
+def _cast_to_pointer(_typing_context: Any, address: Any) -> Any:
+    def generate_code(context: Any, builder: Any, _signature: Any, arguments: Any) -> Any:
+        return builder.inttoptr(arguments[0], context.get_value_type(types.voidptr))
+
+    return types.voidptr(_word), generate_code
+
+
+@compile_function
+def view_memory(address: int, shape: Any, dtype: Any) -> Any:
+    """Return an array, whose indexes are checked like those of any other."""
+    return numba.carray(_cast_to_pointer(address), shape, dtype)  # type: ignore[attr-defined, call-arg]
+
+
+@compile_function
+def get_array_address(array: Any) -> Any:
+    """It is signed, so that adding an offset gives an integer."""
+    return np.intp(array.ctypes.data)

@@ -1,0 +1,44 @@
+"""A node's connections on loopback sockets, without a node."""
+
+import contextlib
+import os
+import socket
+
+from relaytree.node.core.buffers.send_queue import RangeTable
+from relaytree.node.io.connections import PlainConnection
+from relaytree.node.io.reader import BatchReader
+from relaytree.node.io.receive_arena import ReceiveArena
+from relaytree.node.io.tls.link import TlsConnection
+from relaytree.node.io.writer import BatchWriter
+
+
+@contextlib.contextmanager
+def connect_sockets():
+    with (
+        socket.create_server(("127.0.0.1", 0)) as listener,
+        socket.create_connection(listener.getsockname(), 10) as peer,
+        listener.accept()[0] as own,
+    ):
+        yield own, peer
+
+
+def create_key_state(cipher_suite="TLS_AES_128_GCM_SHA256"):
+    return cipher_suite, os.urandom(48 if cipher_suite.endswith("384") else 32), 0
+
+
+def create_connection(tcp_socket, key_state=None, writer=None):
+    """With `key_state`, both directions use TLS records with that key."""
+    connection = PlainConnection(tcp_socket) if key_state is None else TlsConnection(tcp_socket, None)
+    if key_state is not None:
+        connection.start_records(key_state, key_state)
+    connection.writer = writer or BatchWriter(RangeTable(), 1)
+    return connection
+
+
+class Reader(BatchReader):
+    def __init__(self) -> None:
+        super().__init__(ReceiveArena())
+
+    def read_bytes(self, connection) -> bytes:
+        results = self.read_connections([(connection, 0)], 0.0)
+        return b"".join(block[offset:end] for block, reads in results for _, offset, end in reads)
