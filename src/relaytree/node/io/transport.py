@@ -67,7 +67,6 @@ class NetworkNode(ForwardingCore):
         self._tasks: set[asyncio.Task[None]] = set()
         self._pending_handshakes: dict[socket.socket, asyncio.Task[None]] = {}  # Oldest first.
         self._accept_budget = CpuBudget(_MAX_UNAUTHENTICATED_SHARE)
-        self._has_responsive_leader: Callable[[], bool] = lambda: self.state.has_leader
         self._refusing_peers: set[int] = set()
         self._viewer_load: ViewerLoad | None = None
         self._congestion_control: bytes | None = None  # The system's default, unless the listener has it.
@@ -95,12 +94,6 @@ class NetworkNode(ForwardingCore):
 
     def is_peer_refusing(self, node: int) -> bool:
         return node in self._refusing_peers
-
-    def set_leader_check(self, has_responsive_leader: Callable[[], bool]) -> None:
-        self._has_responsive_leader = has_responsive_leader
-
-    def has_leader_contact(self) -> bool:
-        return self._has_responsive_leader()
 
     def record_deferrable_work(self, duration_s: float) -> None:
         self._poller.deferrable_cpu_time_s += duration_s
