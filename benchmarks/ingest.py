@@ -1,9 +1,9 @@
 """The CPU time of an origin that receives x264 video, as records and as MPEG-TS. Requires ffmpeg and three CPUs.
 
-    python -m benchmarks.ingest [--profile busiest] [--format stream.ts] [--tls] [--duration 6]
+    python -m benchmarks.ingest [--profile busiest] [--format stream.ts] [--tls] [--duration 6] [--source DIRECTORY]
 
 Each picture is one write. `unwatched` excludes forwarding. `busiest` is the load of curlew's busiest origin; an edge
-takes every channel, and its viewers verify every byte. The environment variable RELAYTREE selects another release.
+takes every channel, and its viewers verify every byte.
 """
 
 import argparse
@@ -84,12 +84,16 @@ async def verify_stream(session: aiohttp.ClientSession, url: str, clip: bytes, f
     raise ConnectionResetError("a stream has ended")
 
 
-async def measure_origin(harness: Harness, profile: Profile, resource: str, uses_tls: bool, duration_s: int) -> str:
+async def measure_origin(harness: Harness, profile: Profile, resource: str, arguments: argparse.Namespace) -> str:
+    async def count_published_frames() -> int:
+        status = await deployment.fetch_document("origin-0", "/v1/status")
+        return sum(publisher["frame_count"] for publisher in status["publishers"].values())
+
     deployment, pictures = harness.deployment, encode_pictures(profile.fps)
     channel = msgspec.structs.replace(CHANNEL, fps=profile.fps)
-    options = ("--data-tls", "--http-tls") if uses_tls else ()
+    options = ("--data-tls", "--http-tls") if arguments.tls else ()
     await harness.create_cluster(profile.channel_count, 0, profile.channel_count, options, channel)
-    origin = await harness.start_cluster(CPUS[:1], measured_node="origin-0")
+    origin = await harness.start_cluster(CPUS[:1], measured_node="origin-0", source_directory=arguments.source)
     server = harness.get_server("origin-0", deployment.tokens.publish)
     harness.start_process(publish_pictures, server, resource, profile, pictures)
     await asyncio.sleep(WARM_UP_S)
@@ -102,14 +106,18 @@ async def measure_origin(harness: Harness, profile: Profile, resource: str, uses
         ]
         tasks = [group.create_task(verify_stream(session, url, clip, frame_counts)) for url in urls]
         await asyncio.sleep(WARM_UP_S * profile.is_watched)
-        frame_counts[0] = 0
-        cores = sum(await measure_cpu(origin, duration_s))
+        start_count, start_time_s, frame_counts[0] = await count_published_frames(), time.monotonic(), 0
+        cores = sum(await measure_cpu(origin, arguments.duration))
+        verified_rate = frame_counts[0] / (time.monotonic() - start_time_s)
+        published_rate = (await count_published_frames() - start_count) / (time.monotonic() - start_time_s)
         for task in tasks:
             task.cancel()
     picture_rate = profile.fps * profile.channel_count
+    if published_rate < 0.97 * picture_rate:
+        return f"failed: {published_rate:.0f} of {picture_rate} pictures/s were published, with {cores:.2f} cores"
     return (
         f"{cores:.2f} cores, {cores * 1e6 / picture_rate:.0f} us per picture; "
-        f"{picture_rate} pictures/s, {frame_counts[0] / duration_s:.0f} frames/s verified"
+        f"{picture_rate} pictures/s, {verified_rate:.0f} frames/s verified"
     )
 
 
@@ -119,10 +127,11 @@ async def main() -> None:
     parser.add_argument("--format", choices=FORMATS, action="append", help="default: both")
     parser.add_argument("--tls", action="store_true", help="for publishers and links")
     parser.add_argument("--duration", type=int, default=6)
+    parser.add_argument("--source", default="", help="another source tree for the origin")
     arguments = parser.parse_args()
     for name, resource in itertools.product(arguments.profile or PROFILES, arguments.format or FORMATS):
         async with open_harness(CPUS[1:]) as harness:
-            result = await measure_origin(harness, PROFILES[name], resource, arguments.tls, arguments.duration)
+            result = await measure_origin(harness, PROFILES[name], resource, arguments)
         print(f"{name}, {resource}: {result}", flush=True)
 
 

@@ -36,11 +36,12 @@ def compare_servers(
 ) -> None:
     """Viewers on one core, alternately. `worker` has the relay process on another core; `node` is a single process.
 
+    `node=DIRECTORY` and `worker=DIRECTORY` measure another source tree.
     The peers require the Debian packages nats-server, nginx, libnginx-mod-rtmp and libnginx-mod-stream.
     """
     results = defaultdict(list)
     for case in repeats * cases:
-        server, viewer_count = case.split(":")
+        server, viewer_count = case.rsplit(":", 1)
         results[case].append(uvloop.run(_measure_one_core(server, int(viewer_count), channels, duration)))
     for case, rows in results.items():
         cells = (
@@ -50,6 +51,7 @@ def compare_servers(
 
 
 async def _measure_one_core(name: str, viewer_count: int, channel_count: int, duration_s: float) -> tuple[float, ...]:
+    name, _, source_directory = name.partition("=")
     async with open_harness(CPUS[1:]) as harness:
         deployment, audience = harness.deployment, await harness.create_audience(2)
         await harness.create_cluster(channel_count)
@@ -63,7 +65,8 @@ async def _measure_one_core(name: str, viewer_count: int, channel_count: int, du
             harness.stack.callback(process.kill)
             await harness.start_publisher(server, range(channel_count))
         else:
-            process = await harness.start_cluster(CPUS[:1], *{"node": [], "worker": ["--viewer-workers=1"]}[name])
+            options = {"node": [], "worker": ["--viewer-workers=1"]}[name]
+            process = await harness.start_cluster(CPUS[:1], *options, source_directory=source_directory)
             server = harness.get_server("edge")
             await harness.publish_to_origins()
         await asyncio.sleep(2)

@@ -12,6 +12,7 @@ from collections import Counter
 from collections.abc import AsyncIterator, Sequence
 from concurrent.futures import ProcessPoolExecutor
 from pathlib import Path
+from unittest.mock import patch
 
 import aiohttp
 import msgspec
@@ -74,13 +75,16 @@ class Harness:
         write_scenario(Scenario(topology, np.empty(0, DEMAND_DTYPE)), self.deployment.directory / "scenario")
         await self.deployment.initialize(self.deployment.directory / "scenario", f"--frontend={host}:7200", *options)
 
-    async def start_cluster(self, cpus: Sequence[int], *options: str, measured_node: str = "edge") -> psutil.Process:
+    async def start_cluster(
+        self, cpus: Sequence[int], *options: str, measured_node: str = "edge", source_directory: str = ""
+    ) -> psutil.Process:
+        """`measured_node` runs the package in `source_directory`, if that is set. It needs the same protocols."""
         deployment, nodes = self.deployment, [*self.origins, "edge", *self.children]
         for planner in deployment.planners:
             deployment.start_process(planner, "--first-start")
         for name in {"frontend-1", *nodes} - {measured_node}:
             deployment.start_process(name)
-        with self.pin_to(cpus):
+        with self.pin_to(cpus), patch.dict(os.environ, {"PYTHONPATH": source_directory} if source_directory else {}):
             deployment.start_process(measured_node, *options)
         await deployment.wait_until_ready(*deployment.planners, *nodes)
         return psutil.Process(deployment.get_pid(measured_node))

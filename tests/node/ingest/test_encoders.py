@@ -16,10 +16,10 @@ from relaytree.node.ingest.mpegts_packets import (
     get_payload,
     has_random_access_indicator,
     is_unit_start,
-    read_clock_reference_s,
     read_pid,
     split_packets,
 )
+from relaytree.node.ingest.mpegts_scanner import PID_COUNT, find_next_event
 from relaytree.node.ingest.mpegts_tables import Table, TableVersions
 from tests.node.ingest.test_mpegts import (
     AAC,
@@ -245,5 +245,5 @@ def test_renumbered_table_keeps_its_clock_reference():
     pmt_packet = (b"\x47\x50\0\x30\x07\x10" + (90_000 << 15).to_bytes(6) + TABLES[192:])[:188]
     output = join_payloads(segment_chunks([TABLES[:188] + pmt_packet + IDR_PICTURE], 0, TableVersions(16)))
     clock_packet, section_packet, _ = list_packets(output, PMT_PID)
-    assert (read_clock_reference_s(clock_packet), get_payload(clock_packet)) == (1.0, b"")
+    assert (find_next_event(clock_packet, 0, bytes(PID_COUNT))[2], get_payload(clock_packet)) == (90_000, b"")
     assert section_packet[10] >> 1 & 31 == 16

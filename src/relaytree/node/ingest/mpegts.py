@@ -8,23 +8,22 @@ the wrong pictures.
 """
 
 import math
-import re
 import time
 from collections.abc import Callable, Iterable
-from typing import NamedTuple
+
+import msgspec
 
 from relaytree.node.ingest.mpegts_packets import (
     PACKET_SIZE,
+    TICKS_PER_S,
     PacketReader,
     add_to_counter,
-    is_unit_start,
     list_payload_pids,
-    read_clock_reference_s,
-    read_decoding_time_s,
     read_pid,
     split_packets,
 )
 from relaytree.node.ingest.mpegts_programs import START_TIMEOUT_S, ProgramMap, Stream
+from relaytree.node.ingest.mpegts_scanner import NO_TIME, PID_COUNT, find_next_event, is_synchronized
 from relaytree.node.ingest.mpegts_tables import TableVersions
 
 NULL_PACKET = b"\x47\x1f\xff\x10" + b"\xff" * (PACKET_SIZE - 4)
@@ -37,7 +36,7 @@ _AUDIO_KEYFRAME_INTERVAL_S = 1.0
 _MAX_MOTION_INTERVAL_S = 0.25
 
 
-class Segment(NamedTuple):
+class Segment(msgspec.Struct, frozen=True, gc=False):
     payload: bytes
     is_keyframe: bool
     is_picture_start: bool  # False for the continuation of a PES packet.
@@ -54,11 +53,13 @@ class TransportStreamSegmenter:
     def __init__(self, get_time_s: Callable[[], float] = time.monotonic, versions: TableVersions | None = None) -> None:
         self._get_time_s = get_time_s
         self._reader, self._programs = PacketReader(), ProgramMap(versions or TableVersions())
-        self._plain_run_pattern = _compile_plain_run_pattern(self._programs.tables)
+        self._is_table_pid = _encode_pid_set(self._programs.tables)
         self._unclassified_packets = b""  # From the start of a picture whose headers are incomplete.
-        self._payload = bytearray()
+        self._parts: list[bytes] = []  # Of the open segment.
+        self._size_bytes = 0
         self._is_keyframe = self._is_picture_start = self._has_started = False
         self._has_keyframe_by_pid: dict[int, bool] = {}  # For the video streams that have begun a picture.
+        self._has_all_keyframes = True  # `all(_has_keyframe_by_pid.values())`
         self._table_deadline_s = math.inf
         self._reference: Stream | None = None  # Of the latest picture.
         self._is_motion_video, self._keyframe_time_s = False, -math.inf
@@ -70,22 +71,25 @@ class TransportStreamSegmenter:
 
     @property
     def has_open_segment(self) -> bool:
-        return bool(self._payload or self._unclassified_packets)
+        return bool(self._parts or self._unclassified_packets)
 
     def parse_chunk(self, chunk: bytes) -> list[Segment]:
         """Return the segments that `chunk` completes. Raise `InputError` if no player could use the input."""
         self._segments = []
-        if packets := self._reader.read_packets(chunk):
-            self._table_deadline_s = min(self._table_deadline_s, self._get_time_s() + START_TIMEOUT_S)
-            self._parse_packets(self._unclassified_packets + packets, can_wait=True)
+        if packets := chunk if self._reader.is_aligned and is_synchronized(chunk) else self._reader.read_packets(chunk):
+            now_s = self._get_time_s()
+            if self._table_deadline_s == math.inf:
+                self._table_deadline_s = now_s + START_TIMEOUT_S
+            self._parse_packets(self._unclassified_packets + packets, now_s, can_wait=True)
             if self._reference is not None:
-                self._reference.detector.check_parameters(self._reference.pid, self._get_time_s())
+                self._reference.detector.check_parameters(self._reference.pid, now_s)
         return self._segments
 
     def close_segment(self) -> list[Segment]:
         """Return the packets that are held. A video PES packet does not state its length, so a timer calls this."""
         self._segments = []
-        self._parse_packets(self._unclassified_packets, can_wait=False)
+        if self._unclassified_packets:
+            self._parse_packets(self._unclassified_packets, self._get_time_s(), can_wait=False)
         self._emit_segment()
         return self._segments
 
@@ -93,63 +97,81 @@ class TransportStreamSegmenter:
         self._reader.check_end()
         return self.close_segment()
 
-    def _parse_packets(self, packets: bytes, can_wait: bool) -> None:
-        programs, now_s, offset = self._programs, self._get_time_s(), 0
-        while offset < len(packets):
-            if run := self._plain_run_pattern.match(packets, offset):
-                self._append_packets(memoryview(packets)[offset : run.end()])
-                offset = run.end()
-                continue
+    def _parse_packets(self, packets: bytes, now_s: float, can_wait: bool) -> None:
+        """The packets from `start` to `offset` belong to the open segment. They are not copied until it changes."""
+        programs, start, offset = self._programs, 0, 0
+        while True:
+            offset, pid, clock_reference, decoding_time = find_next_event(packets, offset, self._is_table_pid)
+            if offset == len(packets):
+                break
+            if self._size_bytes + offset - start > MAX_SEGMENT_SIZE_BYTES:
+                self._append_packets(packets[start:offset])
+                start = offset
             packet = packets[offset : offset + PACKET_SIZE]
-            pid = read_pid(packet)
-            if (clock_reference_s := read_clock_reference_s(packet)) is not None and self._clock_pid in (None, pid):
+            if clock_reference != NO_TIME and self._clock_pid is None:
                 self._clock_pid = pid
             if table := programs.tables.get(pid):
                 if programs.add_packet(table, packet, now_s):
-                    self._plain_run_pattern, self._clock_pid = _compile_plain_run_pattern(programs.tables), None
-                packet = table.convert_packet(packet)
-            elif (stream := programs.streams.get(pid)) and not is_unit_start(packet):
+                    self._is_table_pid, self._clock_pid = _encode_pid_set(programs.tables), None
+                if (output := table.convert_packet(packet)) is not packet:
+                    self._append_packets(packets[start:offset] + output)
+                    start = offset + PACKET_SIZE
+            elif (stream := programs.streams.get(pid)) and not packet[1] & 0x40:  # payload_unit_start_indicator
                 stream.detector.handle_continuation(packet)
             elif stream and stream in programs.media_streams:
                 programs.record_unit_start(stream, packet, now_s)
-                is_reference = stream is programs.select_reference_stream(now_s)
-                is_starting = stream.is_video and not self._has_keyframe_by_pid.get(pid)
-                if is_reference and not stream.is_video:
+                is_reference, is_video = stream is programs.select_reference_stream(now_s), stream.is_video
+                is_starting = is_video and not self._has_keyframe_by_pid.get(pid)
+                if start < offset and (is_reference or is_starting):
+                    self._append_packets(packets[start:offset])
+                    start = offset
+                if is_reference and not is_video:
                     is_due = now_s >= self._keyframe_time_s + _AUDIO_KEYFRAME_INTERVAL_S
-                    self._start_picture(stream, packet, is_due or bool(self._find_source_tables(stream)), now_s)
+                    self._start_picture(stream, decoding_time, is_due or bool(self._find_source_tables(stream)), now_s)
                 elif is_reference or is_starting:
                     headers, is_incomplete = stream.detector.read_headers(packets, offset)
                     if is_incomplete and can_wait:
                         break
                     is_keyframe = stream.detector.classify_picture(packet, headers, now_s)
                     if is_reference:
-                        self._start_picture(stream, packet, is_keyframe, now_s)
+                        self._start_picture(stream, decoding_time, is_keyframe, now_s)
                         if is_keyframe:
                             packets = self._complete_keyframe(stream, packets, offset, headers)
-                            packet = packets[offset : offset + PACKET_SIZE]
                     if is_starting:
-                        self._has_keyframe_by_pid[pid] = is_keyframe
-                        if is_keyframe:
-                            self._payload = bytearray(_remove_packets(bytes(self._payload), pid.__eq__))
-            if clock_reference_s is not None and pid == self._clock_pid:
-                self._clock_reference_s = clock_reference_s
-            self._append_packets(packet)
+                        self._record_first_pictures(pid, is_keyframe)
+            if clock_reference != NO_TIME and pid == self._clock_pid:
+                self._clock_reference_s = clock_reference / TICKS_PER_S
             offset += PACKET_SIZE
+        self._append_packets(packets[start:offset])
         self._unclassified_packets = packets[offset:]
 
-    def _append_packets(self, packets: bytes | memoryview) -> None:
-        while len(packets) > (free_bytes := MAX_SEGMENT_SIZE_BYTES - len(self._payload)):
-            self._payload += packets[:free_bytes]
+    def _append_packets(self, packets: bytes) -> None:
+        while len(packets) > (free_bytes := MAX_SEGMENT_SIZE_BYTES - self._size_bytes):
+            self._parts.append(packets[:free_bytes])
             packets = packets[free_bytes:]
             self._emit_segment()
-        self._payload += packets
+        if packets:
+            self._parts.append(packets)
+            self._size_bytes += len(packets)
 
-    def _start_picture(self, stream: Stream, packet: bytes, is_keyframe: bool, now_s: float) -> None:
-        tables = self._take_tables(stream) if is_keyframe else b""
-        if self._is_picture_start or is_keyframe:  # Audio or tables need no frame of their own.
+    def _replace_packets(self, packets: bytes) -> None:
+        self._parts, self._size_bytes = [packets] if packets else [], len(packets)
+
+    def _record_first_pictures(self, pid: int, is_keyframe: bool) -> None:
+        self._has_keyframe_by_pid[pid] = is_keyframe
+        self._has_all_keyframes = all(self._has_keyframe_by_pid.values())
+        if is_keyframe:
+            self._replace_packets(_remove_packets(b"".join(self._parts), pid.__eq__))
+
+    def _start_picture(self, stream: Stream, decoding_time: int, is_keyframe: bool, now_s: float) -> None:
+        if is_keyframe:
+            tables = self._take_tables(stream)
             self._emit_segment()
-        self._payload += tables
-        previous_time_s, self._decoding_time_s = self._decoding_time_s, read_decoding_time_s(packet)
+            self._replace_packets(tables)
+        elif self._is_picture_start:  # Audio or tables need no frame of their own.
+            self._emit_segment()
+        previous_time_s = self._decoding_time_s
+        self._decoding_time_s = None if decoding_time == NO_TIME else decoding_time / TICKS_PER_S
         if stream is not self._reference or previous_time_s is None or self._decoding_time_s is None:
             self._reference, self._is_motion_video = stream, False
         else:
@@ -169,12 +191,12 @@ class TransportStreamSegmenter:
     def _find_source_tables(self, stream: Stream) -> bytes:
         """Return the PAT and the PMT if they are the last packets held, and otherwise nothing."""
         contents = [packet[4:] for _, section in self._programs.get_sections(stream) for packet in section.packets]
-        tail = bytes(self._payload[-len(contents) * PACKET_SIZE :])
+        tail = b"".join(self._parts[-len(contents) :])[-len(contents) * PACKET_SIZE :]
         return tail if [packet[4:] for packet in split_packets(tail)] == contents else b""
 
     def _take_tables(self, stream: Stream) -> bytes:
         if tables := self._find_source_tables(stream):
-            del self._payload[-len(tables) :]
+            self._replace_packets(b"".join(self._parts)[: -len(tables)])
             return tables
         return b"".join(table.repeat_section(section.data) for table, section in self._programs.get_sections(stream))
 
@@ -187,10 +209,10 @@ class TransportStreamSegmenter:
         return any(pid in _STREAM_PIDS and pid not in self._programs.tables for pid in pids)
 
     def _emit_segment(self) -> None:
-        payload = bytes(self._payload)
+        payload = b"".join(self._parts)
         if not self._has_started:
             payload = _remove_packets(payload, self._may_be_video)
-        elif not all(self._has_keyframe_by_pid.values()):
+        elif not self._has_all_keyframes:
             payload = _remove_packets(payload, self._is_awaiting_keyframe)
         if counts := self._inserted_counts:
             packets = split_packets(payload)
@@ -206,8 +228,8 @@ class TransportStreamSegmenter:
                 self._clock_reference_s,
             )
             self._segments.append(segment)
-        self._clock_reference_s = None
-        self._payload, self._is_keyframe, self._is_picture_start = bytearray(), False, False
+        self._parts, self._size_bytes, self._clock_reference_s = [], 0, None
+        self._is_keyframe = self._is_picture_start = False
 
     def _is_awaiting_keyframe(self, pid: int) -> bool:
         stream = self._programs.streams.get(pid)
@@ -224,7 +246,8 @@ def _remove_packets(payload: bytes, is_removed: Callable[[int], bool]) -> bytes:
     return b"".join(packet for packet in split_packets(payload) if not is_removed(read_pid(packet)))
 
 
-def _compile_plain_run_pattern(table_pids: Iterable[int]) -> re.Pattern[bytes]:
-    """Match packets that only continue a payload: no unit start, no adaptation field and no table. Most are such."""
-    table_headers = b"|".join(re.escape(pid.to_bytes(2)) for pid in table_pids)
-    return re.compile(rb"(?:\x47(?!%b)[\x00-\x1f].[\x10-\x1f\x90-\x9f\xd0-\xdf].{184})++" % table_headers, re.DOTALL)
+def _encode_pid_set(pids: Iterable[int]) -> bytes:
+    flags = bytearray(PID_COUNT)
+    for pid in pids:
+        flags[pid] = True
+    return bytes(flags)

@@ -35,6 +35,7 @@ class _Syntax(NamedTuple):
     recovery: re.Pattern[bytes]  # With parameters, a point from which decoding converges.
     delimiter: re.Pattern[bytes]  # A whole access unit delimiter, which precedes the parameter sets.
     parameter_sets: list[re.Pattern[bytes]]  # The whole units of each type.
+    random_access: re.Pattern[bytes]  # `parameters`, `refresh` or one of `parameter_sets`. Most pictures have none.
 
 
 _NEVER = rb"(?!)"
@@ -50,7 +51,9 @@ def _compile_syntax(
 
     parameters, picture, refresh, recovery = map(compile_unit, patterns)
     units = [compile_unit(start, suffix=rb".*?(?=\x00\x00\x01%b|\Z)" % unit_end) for start in parameter_sets]
-    return _Syntax(parameters, picture, refresh, recovery, compile_unit(delimiter, prefix=rb"\x00*"), units)
+    random_access = compile_unit(b"|".join((patterns[0], patterns[2], *parameter_sets)))
+    delimiter_unit = compile_unit(delimiter, prefix=rb"\x00*")
+    return _Syntax(parameters, picture, refresh, recovery, delimiter_unit, units, random_access)
 
 
 _UNKNOWN_SYNTAX = _compile_syntax(*[_NEVER] * 4)
@@ -131,21 +134,22 @@ class KeyframeDetector:
         """Return the readable start of the PES packet at `offset`, and whether more of `packets` could add to it."""
         if self._syntax is None:
             return b"", False
-        pid, headers = read_pid(packets, offset + 1), b""
-        for start in range(offset, offset + _MAX_LOOKAHEAD_BYTES, PACKET_SIZE):
-            if start == len(packets):
-                return headers, True
-            if read_pid(packets, start + 1) != pid:
-                continue
+        start, headers = offset, b""
+        while True:
             packet = packets[start : start + PACKET_SIZE]
             if packet[3] & 0xC0 or (start > offset and is_unit_start(packet)):  # transport_scrambling_control
-                break
+                return headers, False
             headers += get_payload(packet)
             if len(headers) > 6 and headers[6] & 0x30:  # PES_scrambling_control
                 return b"", False
             if self._syntax.picture.search(headers) or len(headers) > _MAX_HEADER_BYTES:
-                break
-        return headers, False
+                return headers, False
+            end = min(offset + _MAX_LOOKAHEAD_BYTES, len(packets))
+            start += PACKET_SIZE
+            while start < end and read_pid(packets, start + 1) != read_pid(packet):
+                start += PACKET_SIZE
+            if start == end:
+                return headers, end < offset + _MAX_LOOKAHEAD_BYTES
 
     def handle_continuation(self, packet: bytes) -> None:
         if has_random_access_indicator(packet):
@@ -155,11 +159,14 @@ class KeyframeDetector:
     def classify_picture(self, first_packet: bytes, headers: bytes, now_s: float) -> bool:
         """Return whether the PES packet is a keyframe. `headers` is from `read_headers`."""
         syntax = self._syntax or _UNKNOWN_SYNTAX
-        self._parameter_sets.update_units(headers)
         has_indicator = self._is_announced or has_random_access_indicator(first_packet)
-        has_parameters, is_readable = bool(syntax.parameters.search(headers)), bool(syntax.picture.search(headers))
+        has_parameters = is_refresh = False
+        if syntax.random_access.search(headers):
+            self._parameter_sets.update_units(headers)
+            has_parameters, is_refresh = bool(syntax.parameters.search(headers)), bool(syntax.refresh.search(headers))
+        is_readable = syntax.picture.search(headers) is not None
         self._is_indicator_constant &= has_indicator
-        if syntax.refresh.search(headers) or (has_parameters and syntax.recovery.search(headers)):
+        if is_refresh or (has_parameters and syntax.recovery.search(headers)):
             is_keyframe = True
         elif is_readable:
             self._is_indicator_constant = has_indicator and self._had_indicator
@@ -168,7 +175,7 @@ class KeyframeDetector:
             is_keyframe = has_parameters or (has_indicator and not self._is_indicator_constant)
         self._had_indicator, self._is_in_keyframe, self._is_announced = has_indicator, is_keyframe, False
         self._has_had_parameters |= has_parameters
-        if not self._has_had_parameters and (syntax.refresh.search(headers) or syntax.recovery.search(headers)):
+        if not self._has_had_parameters and (is_refresh or syntax.recovery.search(headers)):
             self._undecodable_time_s = min(self._undecodable_time_s, now_s)
             return False
         if is_keyframe:

@@ -18,12 +18,15 @@ _PACKET_START_PATTERN = re.compile(rb"(?=\x47)(?!.{3,4}(?:%b))(?:%b)(?=.{4})" % 
 
 
 class PacketReader:
+    __slots__ = ("_data", "_has_packets", "_offset", "_skipped_bytes", "_stride", "is_aligned")
+
     def __init__(self) -> None:
         self._data = b""
         self._offset = 0  # Of the next packet in `_data`. It exceeds the length inside a timestamp or parity field.
         self._stride: int | None = PACKET_SIZE  # None while synchronization is lost.
         self._skipped_bytes = 0
         self._has_packets = False
+        self.is_aligned = False  # The caller may skip a next chunk of whole 188-byte packets, and use it as it is.
 
     def read_packets(self, chunk: bytes) -> bytes:
         """Return the 188-byte packets that `chunk` completes. Raise `InputError` after `MAX_SKIPPED_BYTES`."""
@@ -43,6 +46,7 @@ class PacketReader:
             offset, self._stride = end, None if invalid_count else stride
         self._data, self._offset = data[offset:], max(offset - len(data), 0)
         self._has_packets |= any(parts)
+        self.is_aligned = self._has_packets and self._stride == PACKET_SIZE and not self._data
         return b"".join(parts)
 
     def check_end(self) -> None:
@@ -97,25 +101,13 @@ def list_payload_pids(packets: bytes) -> set[int]:
     return {(high & 0x1F) << 8 | low for high, low, flags in headers if flags & 0x10}
 
 
-def read_clock_reference_s(packet: bytes) -> float | None:
-    """Return the PCR, if `packet` has one."""
-    if packet[3] & 0x20 and packet[4] and packet[5] & 0x10:
-        return (int.from_bytes(packet[6:11]) >> 7) / TICKS_PER_S
-    return None
-
-
-def read_decoding_time_s(packet: bytes) -> float | None:
-    """Return the DTS of the PES packet that starts in `packet`, or else its PTS, unless it is scrambled."""
-    payload = get_payload(packet)
-    if packet[3] & 0xC0 or len(payload) < 19 or not payload.startswith(b"\0\0\1") or not payload[7] & 0x80:
-        return None
-    bits = int.from_bytes(payload[14:19] if payload[7] & 0x40 else payload[9:14])
-    return (bits >> 3 & 0x1_C000_0000 | bits >> 2 & 0x3FFF_8000 | bits >> 1 & 0x7FFF) / TICKS_PER_S
+def has_clock_reference(packet: bytes) -> bool:
+    return bool(packet[3] & 0x20 and packet[4] and packet[5] & 0x10)
 
 
 def add_to_counter(packet: bytes, count: int) -> bytes:
     """Return `packet` with its continuity_counter raised by `count`."""
-    return packet[:3] + bytes([packet[3] & 0xF0 | (packet[3] + count) & 0x0F]) + packet[4:]
+    return packet[:3] + bytes([packet[3] & 0xF0 | (packet[3] + count) & 0x0F]) + packet[4:] if count else packet
 
 
 def create_packet(pid: int, counter: int, payload: bytes, is_start: bool = False) -> bytes:

@@ -16,9 +16,10 @@ _MIN_OUTAGE_S = SILENCE_TIMEOUT_S / 2  # Without a PES packet of any stream.
 
 _PAT_PID = 0
 _PAT_TABLE_ID, _PMT_TABLE_ID = 0, 2
+_VIDEO, _UNKNOWN = StreamKind.VIDEO, StreamKind.UNKNOWN  # An attribute of an enumeration takes a function call.
 
 
-@dataclass(eq=False)
+@dataclass(eq=False, slots=True)
 class Stream:
     pid: int
     codec: int
@@ -30,7 +31,7 @@ class Stream:
 
     @property
     def is_video(self) -> bool:
-        return self.kind is StreamKind.VIDEO
+        return self.kind is _VIDEO
 
 
 class ProgramMap:
@@ -61,15 +62,17 @@ class ProgramMap:
             for listed_stream in self.streams.values():
                 listed_stream.expiry_s += outage_s
         self._input_time_s, stream.expiry_s = now_s, now_s + SILENCE_TIMEOUT_S
-        if stream.kind is StreamKind.UNKNOWN and (kind := identify_pes_packet(get_payload(packet))) != stream.kind:
+        if stream.kind is _UNKNOWN and (kind := identify_pes_packet(get_payload(packet))) != stream.kind:
             stream.kind = kind
             self._sort_streams()
 
     def select_reference_stream(self, now_s: float) -> Stream | None:
         """Return the first stream that is present, unless a PMT that is still due may list video before it."""
-        stream = next((stream for stream in self.media_streams if stream.expiry_s > now_s), None)
-        is_pmt_due = self._pmt_deadline_s is not None and now_s < self._pmt_deadline_s
-        return stream if stream is not None and (stream.is_video or not is_pmt_due) else None
+        for stream in self.media_streams:
+            if stream.expiry_s > now_s:
+                is_pmt_due = self._pmt_deadline_s is not None and now_s < self._pmt_deadline_s
+                return None if is_pmt_due and not stream.is_video else stream
+        return None
 
     def get_sections(self, stream: Stream) -> list[tuple[Table, Section]]:
         """Return the PAT and the PMT through which a player finds `stream`."""
@@ -105,7 +108,7 @@ class ProgramMap:
                 detector, expiry_s = KeyframeDetector(codec), now_s + START_TIMEOUT_S
                 if (previous := self.streams.get(pid)) is not None and previous.codec == codec:
                     detector, expiry_s = previous.detector, previous.expiry_s
-                    kind = previous.kind if kind is StreamKind.UNKNOWN else kind
+                    kind = previous.kind if kind is _UNKNOWN else kind
                 streams.setdefault(pid, Stream(pid, codec, kind, pmt_pid, program_number, detector, expiry_s))
                 offset = end
         self.streams = streams

@@ -9,8 +9,8 @@ from relaytree.node.ingest.mpegts_packets import (
     add_to_counter,
     create_packet,
     get_payload,
+    has_clock_reference,
     is_unit_start,
-    read_clock_reference_s,
 )
 
 VERSION_COUNT = 32
@@ -83,12 +83,16 @@ class Table:
         self._completed_data: list[bytes] = []  # The sections that end in the latest packet.
         self._partial_data = b""  # From the start of an incomplete section.
         self._partial_packets: list[bytes] = []
+        self._repeated_content: tuple[int, int, bytes] | None = None  # Of the latest packet, if it changed nothing.
         self._counter = 0
         self._counter_offset = 0  # Added to continuity counters: inserted minus removed packets.
 
     def add_packet(self, packet: bytes) -> Section | None:
         """Return the last new or changed section that `packet` completes."""
-        self._counter, self._completed_data, payload = packet[3] & 0x0F, [], get_payload(packet)
+        self._counter, content = packet[3] & 0x0F, (packet[1], packet[3] & 0xF0, packet[4:])
+        if content == self._repeated_content:
+            return None
+        self._completed_data, payload, was_partial = [], get_payload(packet), bool(self._partial_data)
         is_start = bool(is_unit_start(packet) and payload)
         # pointer_field counts the bytes that still belong to the previous section.
         tail = payload[1 : 1 + payload[0]] if is_start else payload
@@ -96,6 +100,7 @@ class Table:
         if is_start:
             self._partial_data, self._partial_packets = b"", []
             section = self._add_data(packet, payload[1 + payload[0] :]) or section
+        self._repeated_content = None if section or was_partial or self._partial_data else content
         return section
 
     def convert_packet(self, packet: bytes) -> bytes:
@@ -104,7 +109,7 @@ class Table:
             return add_to_counter(packet, self._counter_offset)
         self._counter_offset -= 1
         output = b""
-        if read_clock_reference_s(packet) is not None:  # Keep the adaptation field, without the payload.
+        if has_clock_reference(packet):  # Keep the adaptation field, without the payload.
             header = bytes([0x47, packet[1] & 0x1F, packet[2], packet[3] & 0xEF, PAYLOAD_SIZE - 1])
             output = add_to_counter(header + packet[5 : 5 + packet[4]], self._counter_offset)
             output = output.ljust(PACKET_SIZE, _STUFFING_BYTE)

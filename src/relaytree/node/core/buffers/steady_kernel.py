@@ -4,9 +4,8 @@ import re
 import struct
 from typing import Any
 
-import numpy as np
-
-from relaytree.jit.kernels import compile_function, compile_kernel
+from relaytree.jit.integers import read_integer
+from relaytree.jit.kernels import compile_kernel
 from relaytree.model.records import KEYFRAME_FLAG, MAX_FRAME_SIZE_BYTES
 from relaytree.node.core.buffers.send_queue import can_stage_ranges, stage_range
 from relaytree.node.core.wire import FRAME_HEADER_SIZE, FRAME_ROUTING_HEADER, MessageKind
@@ -27,15 +26,6 @@ def _list_field_offsets(layout: struct.Struct) -> list[int]:
 _KIND, _CHANNEL, _WATERMARK, _FLAGS, _LENGTH, _SEQUENCE = _list_field_offsets(FRAME_ROUTING_HEADER)
 _FRAME_KIND = int(MessageKind.FRAME)
 _WORDS = "Buffer(int64, 1, 'C')"
-
-
-@compile_function
-def _read_integer(data: Any, offset: int, size: int) -> Any:
-    """Big-endian. One of 8 bytes is signed, as in `FRAME_ROUTING_HEADER`."""
-    value = np.int64(0)
-    for index in range(offset, offset + size):
-        value = value << 8 | data[index]
-    return value
 
 
 @compile_kernel(
@@ -77,14 +67,14 @@ def route_frames(
             raise IndexError("a read is outside of data")
         full_slot = 0
         while offset + FRAME_HEADER_SIZE <= end and data[offset + _KIND] == _FRAME_KIND:
-            channel, length = _read_integer(data, offset + _CHANNEL, 2), _read_integer(data, offset + _LENGTH, 4)
+            channel, length = read_integer(data, offset + _CHANNEL, 2), read_integer(data, offset + _LENGTH, 4)
             size = FRAME_HEADER_SIZE + length
             if offset + size > end or length > MAX_FRAME_SIZE_BYTES or channel >= len(slots):
                 break
             slot = slots[channel]
             sequence, watermark = (
-                _read_integer(data, offset + _SEQUENCE, 8),
-                _read_integer(data, offset + _WATERMARK, 8),
+                read_integer(data, offset + _SEQUENCE, 8),
+                read_integer(data, offset + _WATERMARK, 8),
             )
             is_next = sequence > 0 and sequence - 1 == last_sequences[slot]
             if steady_sources[slot] != source or not is_next or watermark < watermarks[slot]:
