@@ -236,6 +236,12 @@ def _read_channels(table: CsvTable, nodes: Sequence[Node]) -> tuple[Channel, ...
     channel_names = {channel.name for channel in channels}
     is_distinct = [channel.program not in channel_names for channel in channels]
     table.require("program", is_distinct, "expected a name that no channel has")
+    first_renditions = {channel.program: channel for channel in reversed(channels)}
+    has_same_origins = [
+        channel.program is None or (channel.origin, channel.backup_origin) == (first.origin, first.backup_origin)
+        for channel, first in ((channel, first_renditions[channel.program]) for channel in channels)
+    ]
+    table.require("program", has_same_origins, "expected the origin and backup_origin of the program's first channel")
     is_within_limit = [math.ceil(channel.keyframe_size_bytes) <= MAX_FRAME_SIZE_BYTES for channel in channels]
     table.require("bitrate_kbps", is_within_limit, f"gives keyframes above the limit of {MAX_FRAME_SIZE_BYTES} bytes")
     return channels

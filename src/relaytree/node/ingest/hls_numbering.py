@@ -16,8 +16,8 @@ from relaytree.model.node_plan import NodePlan
 from relaytree.node.ingest.media_description import MediaDescription, describe_keyframe
 from relaytree.node.stamps import PART_TARGET_US, Rendition, Stamp, encode_stamp
 
-# Counting half seconds from 2025 keeps the numbers below 2^31 until 2059. Some players hold them in 32 bits.
-_COUNTER_START_US, _COUNTER_INTERVAL_US = 1_735_689_600_000_000, 500_000
+# Counting half seconds from 2023 keeps the numbers below 2^31 until 2057. Some players hold them in 32 bits.
+_COUNTER_START_US, _COUNTER_INTERVAL_US = 1_672_531_200_000_000, 500_000
 _MIN_TARGET_DURATION_S, _MAX_TARGET_DURATION_S = 2, 6
 _MAX_EXCESS_S = 0.49  # A duration, rounded to an integer, must not exceed the target duration.
 _PART_TARGET_S = PART_TARGET_US / 1e6
@@ -106,6 +106,7 @@ class SegmentNumbering:
             return b""
         if is_keyframe:
             self._description = describe_keyframe(payload)
+            is_continuous = is_continuous and not self._should_follow_program(time_us)
         if not is_continuous:
             is_discontinuity = self._enter_timeline(publisher, time_us, is_keyframe)
             return self._start_segment(is_keyframe, is_discontinuity, time_us, total_bytes)
@@ -149,6 +150,11 @@ class SegmentNumbering:
         self._timeline, self._keyframe_position_s = timeline, self._position_s
         return timeline is not previous
 
+    def _should_follow_program(self, time_us: int) -> bool:
+        """Return whether another rendition has begun a later timeline, as when it came to this origin later."""
+        timeline = self._program.timeline
+        return timeline is not self._timeline and timeline is not None and self._can_join(timeline, time_us)
+
     def _can_join(self, timeline: _Timeline, time_us: int) -> bool:
         position_s = timeline.find_position_s(self._timestamp_s)
         is_near = abs(position_s - timeline.boundaries[-1].position_s) < _MAX_RENDITION_SKEW_S
@@ -180,6 +186,8 @@ class SegmentNumbering:
             if is_keyframe:
                 return self._position_s >= boundary.position_s - _ALIGNMENT_TOLERANCE_S
             return not boundary.is_keyframe and self._position_s >= boundary.position_s - _ROUNDING_TOLERANCE_S
+        assert self._timeline is not None
+        duration_s = self._position_s - self._timeline.boundaries[-1].position_s  # It may have joined after that.
         return is_keyframe and (
             not self._is_independent
             or duration_s >= self._target_duration_s - _ROUNDING_TOLERANCE_S

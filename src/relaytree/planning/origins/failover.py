@@ -19,6 +19,7 @@ from relaytree.model.plan import Plan, compute_pair_keys, compute_table_keys
 from relaytree.model.reports import NodeReport
 from relaytree.model.topology import Topology
 from relaytree.planning.availability.slow_links import MIN_RETENTION_S
+from relaytree.planning.origins.programs import ProgramOrigins
 from relaytree.planning.origins.switchovers import SwitchoverPlanner, list_running_switchovers
 from relaytree.planning.origins.tree_moves import (
     MoveCondition,
@@ -119,6 +120,7 @@ class OriginFailover:
         # By active origin that misses its pings: the long links that its successors' routes use, by node indexes.
         self._failover_links: dict[int, set[tuple[int, int]]] = {}
         self._switchovers = SwitchoverPlanner()
+        self._programs = ProgramOrigins()
 
     def record_successor_status(self, status: SuccessorStatus) -> bool:
         """Record `status`, and return whether it can change an assignment."""
@@ -300,6 +302,9 @@ class OriginFailover:
                 failovers[origin] = successors
         return failovers
 
+    def _find_separated_renditions(self, inputs: OriginInputs) -> Set[int]:
+        return self._programs.find_separated_renditions(inputs.planner.network.topology, self.assignments)
+
     def _get_assignment(self, inputs: OriginInputs, index: int) -> OriginAssignment:
         return self.assignments.get(index) or OriginAssignment(inputs.planner.network.topology.channels[index].origin)
 
@@ -323,7 +328,8 @@ class OriginFailover:
             has_publisher = None
         if node in self.closed_origins:
             has_publisher = may_resume = False
-        fields = {"is_limited": index in self._limited_channels, "is_required": current.is_blocked, **fields}
+        is_limited = index in self._limited_channels or index in self._find_separated_renditions(inputs)
+        fields = {"is_limited": is_limited, "is_required": current.is_blocked, **fields}
         fields["is_responsive"] = node not in self._unresponsive_origins
         values = is_lost, node in inputs.drained_nodes, has_publisher, final_sequence, has_failed
         return OriginState(*values, may_resume=may_resume, **fields if node == current.node else {})
@@ -374,6 +380,7 @@ class OriginFailover:
             and _is_report_current(report, inputs.plan)
         }
         published_channels = frozenset[int]().union(*self._published_channels.values())
+        limited_channels = self._limited_channels.union(self._find_separated_renditions(inputs))
         for index, channel in enumerate(topology.channels):
             node = channel.origin
             if (current := self.assignments.get(index)) is not None:
@@ -381,7 +388,7 @@ class OriginFailover:
                 if is_moving or (node := current.node) not in (channel.origin, channel.backup_origin):
                     indexes.append(index)
                     continue
-            is_sent = index in sent_channels.get(node, ()) and index not in self._limited_channels
+            is_sent = index in sent_channels.get(node, ()) and index not in limited_channels
             if channel.backup_origin is not None and index in published_channels and not is_sent:
                 indexes.append(index)
         return indexes
