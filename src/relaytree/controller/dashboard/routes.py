@@ -34,7 +34,8 @@ _LOWER_BOUND_INTERVAL_S = 5.0
 _IDLE_TIMEOUT_S = 60.0
 # Traffic is recomputed for at most this share of the time, however large the cluster and however many the browsers.
 _MAX_BUSY_FRACTION = 0.05
-_CONTENT_SECURITY_POLICY = "default-src 'none'; connect-src 'self'; img-src data:; style-src 'unsafe-inline'"
+# The player reads from any edge, and a header that listed them all could be too large.
+_CONTENT_SECURITY_POLICY = "default-src 'none'; connect-src *; media-src *; img-src data:; style-src 'unsafe-inline'"
 
 
 class Dashboard:
@@ -110,7 +111,7 @@ class Dashboard:
             channel_name=request.query.get("channel", ""),
             channel_names=[channel.name for channel in topology.channels if not channel.is_removed],
             edge_name=request.query.get("edge", ""),
-            edge_names=[topology.nodes[edge].name for edge in list_edges(topology)],
+            edge_urls={topology.nodes[edge].name: topology.nodes[edge].http_url or "" for edge in list_edges(topology)},
         )
         policy = f"{_CONTENT_SECURITY_POLICY}; script-src 'nonce-{nonce}'"
         # The page's URL contains the token.
