@@ -62,6 +62,7 @@ class FakeDataPlane:
         self._announced_times_us: dict[int, int] = {}
         self.overload: Refusal | None = None
         self.replay_requests: list[int] = []
+        self.history_requests: list[int] = []
         self.descriptor: Descriptor | None = None
         self.has_publisher = self.is_flowing = False
         self.last_sequence = FIRST_SEQUENCE - 1
@@ -156,6 +157,10 @@ class FakeDataPlane:
             self._announced_times_us[first_sequence] = self.clocks.read_ingest_time_us(
                 self.parent_frames[first_sequence]
             )
+
+    def request_history(self, channel: int, end_sequence: int, handle_frames) -> None:
+        self.history_requests.append(end_sequence)
+        asyncio.get_running_loop().call_soon(handle_frames, [])
 
     def get_overload(self, channel: int | None = None) -> Refusal | None:
         return self.overload

@@ -223,6 +223,12 @@ class DataPlane(Protocol):
         Frames that a failure interrupts are fetched without this call.
         """
 
+    def request_history(self, channel: int, end_sequence: int, handle_frames: Callable[[list[Buffer]], None]) -> None:
+        """Fetch the frames of the HLS segments before frame `end_sequence` of a watched channel, at low priority.
+
+        `handle_frames` is called at most once. The frames are consecutive, and are none if the origin has none.
+        """
+
     def get_overload(self, channel: int | None = None) -> Refusal | None:
         """Return why no stream of the watched `channel` may start now. Without one: why the node is overloaded."""
 

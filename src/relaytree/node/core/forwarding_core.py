@@ -18,7 +18,7 @@ from relaytree.node.core import reporting
 from relaytree.node.core.buffers.ranges import OPEN_END, FrameRange
 from relaytree.node.core.check_schedule import MAX_CHECK_INTERVAL_S
 from relaytree.node.core.connections.operations import LinkManager
-from relaytree.node.core.forwarding import spare_rates
+from relaytree.node.core.forwarding import histories, spare_rates
 from relaytree.node.core.links.shaper import Clock
 from relaytree.node.core.origin.origin import Origin
 from relaytree.node.core.origin.origin_switchover import OriginSwitchovers, has_former_tree_ended
@@ -221,6 +221,10 @@ class ForwardingCore:
         frame_range = FrameRange(first_sequence, OPEN_END, purpose, now_s + ADMISSION_TIMEOUT_S)
         missing_frames.require_frames(state, frame_range, now_s)
         self._schedule_update(state)
+
+    def request_history(self, channel: int, end_sequence: int, handle_frames: Callable[[list[Buffer]], None]) -> None:
+        histories.request_history(self.state, self.state.channels[channel], end_sequence, handle_frames)
+        self.state.environment.schedule_processing()
 
     def get_overload(self, channel: int | None = None) -> Refusal | None:
         overload, now_s = self.state.overload, self.state.clock()

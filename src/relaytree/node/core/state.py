@@ -20,6 +20,7 @@ from relaytree.node.core.buffers.paced_queue import NO_PACING, PacedQueue, Pacin
 from relaytree.node.core.buffers.ranges import FrameRange
 from relaytree.node.core.buffers.replay_buffer import ReplayBuffer
 from relaytree.node.core.buffers.replay_queue import QueuedFrame
+from relaytree.node.core.buffers.segment_history import HistoryTransfer, SegmentHistory
 from relaytree.node.core.buffers.send_queue import MessageQueue
 from relaytree.node.core.channel_parts import CatchUpState, SlowdownState, StreamState, ViewerState
 from relaytree.node.core.check_schedule import CheckSchedule
@@ -462,6 +463,8 @@ class Channel:
     assembler: FragmentAssembler = field(default_factory=FragmentAssembler)
     forwarded_fragment: tuple[PartialFrame, bytes] | None = None  # The latest of an incomplete live frame.
     missing_ranges: list[FrameRange] = field(default_factory=list)  # What viewers here or below wait for.
+    history: SegmentHistory | None = None  # At an origin, since the first stamped frame of its publisher.
+    history_transfers: list[HistoryTransfer] = field(default_factory=list)
     stale_times_us: range = range(0)  # The ingest times of the frames that count as stale until `stale_end_s`.
     stale_end_s: float = 0.0
     clocks: OriginClocks = field(default_factory=OriginClocks)

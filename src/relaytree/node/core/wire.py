@@ -142,6 +142,14 @@ class RequestFrames(Message, tag=3):
     ranges: Annotated[list[RequestedRange], msgspec.Meta(max_length=MAX_RANGE_COUNT)]
 
 
+class RequestHistory(Message, tag=30):
+    """Asks for the origin's HLS segments that precede frame `end_sequence`. See `forwarding.histories`."""
+
+    channel: ChannelIndex
+    end_sequence: Counter
+    first_index: Counter  # The child has the blocks before it.
+
+
 class Unsubscribe(Message, tag=4):
     channel: ChannelIndex
 
@@ -267,7 +275,7 @@ class CycleProbe(Message, tag=14):
 
 
 ChildMessage: TypeAlias = (
-    Prepare | Subscribe | UpdateDemand | RequestFrames | Unsubscribe | Ping | LagReport | CycleProbe
+    Prepare | Subscribe | UpdateDemand | RequestFrames | RequestHistory | Unsubscribe | Ping | LagReport | CycleProbe
 )
 # These apply only to a granted subscription, in order with its frames.
 StreamMessage: TypeAlias = Keepalive | PacingNotice | PathNotice | ReplayLimit | IngestTimeNotice | ClockNotice

@@ -9,7 +9,7 @@ from relaytree.model.records import KEYFRAME_FLAG
 from relaytree.node.core.buffers.fragments import PartialFrame
 from relaytree.node.core.buffers.paced_queue import PacingState
 from relaytree.node.core.buffers.steady_kernel import NO_SOURCE, OFFSET, READ_FIELD_COUNT, SOURCE
-from relaytree.node.core.forwarding import paced_subscriptions, replays, spare_rates
+from relaytree.node.core.forwarding import histories, paced_subscriptions, replays, spare_rates
 from relaytree.node.core.forwarding.stale_frames import check_frame_staleness
 from relaytree.node.core.state import Channel, Downstream, IncomingLink, NodeState, Upstream
 from relaytree.node.core.wire import (
@@ -24,7 +24,7 @@ from relaytree.node.core.wire import (
     encode_fragment,
     replace_watermark,
 )
-from relaytree.node.interface import Buffer
+from relaytree.node.interface import RECORD_OFFSET, Buffer
 
 Read = tuple[IncomingLink, int, int]  # The link received a buffer's bytes from an offset to an end.
 
@@ -84,7 +84,9 @@ def receive_fragment(node: NodeState, upstream: Upstream, fragment: bytes) -> No
     channel = upstream.channel
     partial, frame = channel.assembler.add_fragment(fragment)
     if fragment[0] != MessageKind.LIVE_FRAGMENT:
-        if frame is not None:
+        if frame is not None and frame[RECORD_OFFSET] == histories.HISTORY_KIND:
+            histories.receive_block(channel, frame)
+        elif frame is not None:
             receive_replayed_frame(node, channel, frame)
     elif frame is not None:
         receive_live_frame(node, upstream, frame, partial)

@@ -16,6 +16,7 @@ from relaytree.model.sizing import REPLAY_DURATION_S, Descriptor, compute_declar
 from relaytree.model.token_bucket import TokenBucket
 from relaytree.node.core.buffers.fragments import PartialFrame
 from relaytree.node.core.buffers.paced_queue import PacingState
+from relaytree.node.core.buffers.segment_history import SegmentHistory
 from relaytree.node.core.forwarding import clock_notices, frames, paced_subscriptions, replays, spare_rates
 from relaytree.node.core.forwarding.pacing import (
     PEAK_RATE_FACTOR,
@@ -35,6 +36,7 @@ from relaytree.node.core.wire import (
     encode_frame,
 )
 from relaytree.node.interface import Buffer, FrameSource
+from relaytree.node.stamps import STAMPED_FLAG
 from relaytree.node.timing import KEEPALIVE_INTERVAL_S, MAX_LATE_DURATION_S, RECOVERY_BOUND_S
 
 # The usual variation of a publisher's delay.
@@ -251,6 +253,7 @@ class Origin:
         stream.is_end_pending = waiting_count > 0 and not has_publisher
         ended_sequence = channel.buffer.last_sequence + waiting_count
         channel.stream.set_publisher_state(has_publisher or stream.is_end_pending, ended_sequence)
+        channel.history = None  # New viewers get no frame of a publisher that has ended.
         self.send_keepalive(channel)
 
     def publish_frame(
@@ -375,6 +378,9 @@ class Origin:
         sequence, watermark = channel.buffer.last_sequence + 1, channel.watermark if is_live else EXCESS_WATERMARK
         message = _encode_next_frame(self._node, stream, frame, watermark)
         channel.buffer.add_frame(sequence, message, bool(frame.flags & KEYFRAME_FLAG))
+        if channel.history is not None or frame.flags & STAMPED_FLAG:
+            channel.history = channel.history or SegmentHistory()
+            channel.history.add_frame(sequence, message)
         frame.source.record_sequence(sequence)
         if is_live:
             stream.keepalive_time_s = self._node.clock() + KEEPALIVE_INTERVAL_S

@@ -11,7 +11,7 @@ from relaytree.model.refusal import Refusal
 from relaytree.model.sizing import Load, compute_channel_load
 from relaytree.node.core.buffers.expiry_history import encode_history
 from relaytree.node.core.buffers.ranges import decode_range
-from relaytree.node.core.forwarding import clock_notices, frames, paced_subscriptions, replays
+from relaytree.node.core.forwarding import clock_notices, frames, histories, paced_subscriptions, replays
 from relaytree.node.core.state import Channel, Downstream, NodeState, OutgoingLink, Overdraft, Phase
 from relaytree.node.core.subscriptions import admission_probes, missing_frames
 from relaytree.node.core.subscriptions.end_marks import is_origin_for_request
@@ -30,6 +30,7 @@ from relaytree.node.core.wire import (
     Ready,
     Refuse,
     RequestFrames,
+    RequestHistory,
     RequestKind,
     Subscribe,
     UpdateDemand,
@@ -91,6 +92,8 @@ class DownstreamManager:
                 self._node.mark_changed(downstream.channel)
         elif isinstance(message, RequestFrames):
             self._handle_frame_request(downstream, message)
+        elif isinstance(message, RequestHistory):
+            histories.serve_request(self._node, downstream, message)
         else:
             self.close_downstream(downstream)
 

@@ -15,7 +15,7 @@ from relaytree.model.topology import DEFAULT_DELAY_BOUND_MS
 from relaytree.node import timing
 from relaytree.node.core.buffers.expiry_history import decode_history
 from relaytree.node.core.buffers.ranges import OPEN_END, FrameRange
-from relaytree.node.core.forwarding import clock_notices, frames, replays
+from relaytree.node.core.forwarding import clock_notices, frames, histories, replays
 from relaytree.node.core.state import (
     Channel,
     IncomingLink,
@@ -413,6 +413,8 @@ class UpstreamManager:
         else:
             state = self._advance_acquisition(channel, now_s)
         missing_frames.request_frames(self._node, channel, now_s)
+        if channel.history_transfers:
+            histories.update_requests(self._node, channel, now_s)
         return state
 
     def get_deadline_s(self, channel: Channel, now_s: float) -> float:

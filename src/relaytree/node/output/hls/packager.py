@@ -52,13 +52,21 @@ class Packager:
 
     When the numbers do not continue, as after a change of origin, a new window replaces the former one. Playlists that
     do not block show the former window until the new one has a segment, so that players get its last segment too.
+
+    `request_history` gets the sequence number of the first frame. Nothing is served until `add_history`.
     """
 
-    def __init__(self, handle_change: Callable[[], None], list_other_renditions: Callable[[], list[str]]) -> None:
+    def __init__(
+        self,
+        handle_change: Callable[[], None],
+        list_other_renditions: Callable[[], list[str]],
+        request_history: Callable[[int], None],
+    ) -> None:
         self.renditions: tuple[Rendition, ...] = ()
         self.failure: Refusal | None = None  # From the end of the feed's stream until the next one starts.
         self.is_open = False  # The feed has this sink.
-        self.is_playable = False  # Playlists are served from now on.
+        self._request_history = request_history
+        self._early_frames: list[Buffer | None] | None = []  # Until `add_history`. None stands for a gap.
         self._handle_change, self._list_other_renditions = handle_change, list_other_renditions
         self._window: SegmentWindow | None = None
         self._former_window: SegmentWindow | None = None
@@ -81,17 +89,31 @@ class Packager:
     def find_last_sequence(self) -> int | None:
         return None if self._last_frame is None else FRAME_ROUTING_HEADER.unpack_from(self._last_frame)[5]
 
+    def add_history(self, frames: list[Buffer]) -> None:
+        """Begin to serve. `frames` directly precede the first frame, and are ignored after an earlier call."""
+        if self._early_frames is None:
+            return
+        for frame in (*frames, *self._early_frames):
+            if frame is not None:
+                self._add_frame(frame)
+            elif self._window is not None:
+                self._window.discard_open_part()
+        self._early_frames = self._former_window = None
+        self._handle_change()
+
     def write_frame(self, frame: Buffer) -> None:
         self._last_frame, self.failure = frame, None
-        if frame[RECORD_OFFSET]:
-            payload, stamp = split_frame(frame)
-            assert stamp is not None
-            self._add_stamped_frame(frame, payload, stamp)
-        elif self._window is not None:
-            self._window.add_payload(frame, frame[PAYLOAD_OFFSET:])
+        if self._early_frames is None:
+            self._add_frame(frame)
+            return
+        self._early_frames.append(frame)
+        if len(self._early_frames) == 1:
+            self._request_history(FRAME_ROUTING_HEADER.unpack_from(frame)[5])
 
     def write_gap(self, gap: Gap, reason: str) -> None:
-        if self._window is not None:
+        if self._early_frames:
+            self._early_frames.append(None)
+        elif self._window is not None:
             self._window.discard_open_part()
 
     def write_keepalive(self) -> None:
@@ -111,7 +133,7 @@ class Packager:
 
     def find_content(self, request: Request) -> Content | None:
         """Return None if `request` must wait for later frames. Raise `HttpError` or `InputError` if none can help."""
-        if not self.is_playable:
+        if self._early_frames is not None:
             return None
         if not request.is_playlist:
             assert request.position is not None
@@ -142,6 +164,14 @@ class Packager:
         name = f"segment {segment_index}" if part_index == WHOLE_SEGMENT else f"part {segment_index}.{part_index}"
         raise HttpError(404, "not_found", f"{name} has expired, does not exist yet or is a gap")
 
+    def _add_frame(self, frame: Buffer) -> None:
+        if frame[RECORD_OFFSET]:
+            payload, stamp = split_frame(frame)
+            assert stamp is not None
+            self._add_stamped_frame(frame, payload, stamp)
+        elif self._window is not None:
+            self._window.add_payload(frame, frame[PAYLOAD_OFFSET:])
+
     def _add_stamped_frame(self, frame: Buffer, payload: Buffer, stamp: Stamp) -> None:
         window = self._window
         if window is not None and window.can_continue(stamp):
@@ -149,10 +179,10 @@ class Packager:
         else:
             if window is not None:
                 window.close()
-                self._former_window = window if self.is_playable and window.segments[0].parts else self._former_window
+                self._former_window = window if window.segments[0].parts else self._former_window
             self._window = window = SegmentWindow(frame, payload, stamp) if can_start_window(frame, stamp) else None
         if self.is_startable:
-            self.is_playable, self._former_window = True, None
+            self._former_window = None
         self.renditions, self._playlist = stamp.renditions or self.renditions, None
         self._handle_change()
 

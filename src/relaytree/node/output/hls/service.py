@@ -161,6 +161,8 @@ class HlsService:
     def _select_second_edge(self, channel: int) -> int:
         """Return the edge to which steering would send the channel's viewers if this one failed."""
         plan = self._data_plane.plan
+        if len(plan.site_edges) < 2:
+            return NO_NODE
         planned_edges, standbys = plan.list_viewer_edges(channel), plan.list_ingress_nodes(channel, BACKUP_TREE)
         edges = *planned_edges, *order_overflow_edges(channel, plan.site_edges, planned_edges, standbys, True)
         return next((edge for edge in edges if edge != plan.index and plan.directory.nodes[edge].http_url), NO_NODE)
@@ -236,8 +238,8 @@ class HlsService:
         hold = Hold(time.monotonic())
         release_capacity = self._subscriptions.hold_capacity(channel, hold, worker_load, session.is_steered)
         if (stream := self._streams.get(channel)) is None:
-            name, feed = self._data_plane.plan.directory.channels[channel].name, self._subscriptions.get_feed(channel)
-            stream = self._streams[channel] = HlsStream(name, feed, partial(self._list_other_renditions, channel))
+            feed, list_others = self._subscriptions.get_feed(channel), partial(self._list_other_renditions, channel)
+            stream = self._streams[channel] = HlsStream(self._data_plane, channel, feed, list_others)
         hold.release, session.holds[channel] = partial(self._release_hold, channel, stream, release_capacity), hold
         stream.add_sessions(1)
         self._schedule_check()

@@ -9,14 +9,18 @@ from typing import NamedTuple
 from relaytree.model.errors import InputError
 from relaytree.node.core.streams.feed import ChannelFeed
 from relaytree.node.core.streams.viewer import Viewer
+from relaytree.node.interface import DataPlane
 from relaytree.node.output.hls.packager import Content, Packager, Request
 from relaytree.node.output.subscriptions import PLAYER_KEYFRAME_TIMEOUT_S
+from relaytree.node.timing import HISTORY_TIMEOUT_S
 from relaytree.runtime.http import HttpError
 
 _BLOCKING_TARGET_COUNT = 3  # A request waits for this many target durations (RFC 8216bis, 6.2.5.2).
 # While the feed repairs a failure, a playlist that does not block stays available for this long. Most players exit at
 # an error, but wait for an unchanged playlist.
 STALE_PLAYLIST_DURATION_S = 15.0
+# A player that comes from another edge or rendition has little buffer, and needs only the latest segment.
+_CONTINUATION_TIMEOUT_S = HISTORY_TIMEOUT_S / 4
 
 # Takes the content, or the error.
 Answer = Callable[[Content | Exception], None]
@@ -31,10 +35,14 @@ class _WaitingRequest(NamedTuple):
 class HlsStream:
     """Call `check_deadlines` several times in `RETRY_GRACE_S`, so that a retry continues the feed's repair."""
 
-    def __init__(self, name: str, feed: ChannelFeed, list_other_renditions: Callable[[], list[str]]) -> None:
-        self.packager = Packager(self._answer_requests, list_other_renditions)
+    def __init__(
+        self, data_plane: DataPlane, channel: int, feed: ChannelFeed, list_other_renditions: Callable[[], list[str]]
+    ) -> None:
+        self.packager = Packager(self._answer_requests, list_other_renditions, self._request_history)
         self.session_count = 0
-        self._name, self._feed = name, feed
+        self._data_plane, self._channel, self._feed = data_plane, channel, feed
+        self._name = data_plane.plan.directory.channels[channel].name
+        self._history_time_s = math.inf  # Of its request.
         self._viewer: Viewer | None = None
         self._waiting_requests: list[_WaitingRequest] = []
         self._changed = asyncio.Event()
@@ -69,13 +77,15 @@ class HlsStream:
 
     def add_request(self, request: Request, answer: Answer) -> None:
         if not self._try_request(request, answer):
-            target_duration_s = self.packager.target_duration_s if self.packager.is_playable else None
+            target_duration_s = self.packager.target_duration_s
             timeout_s = _BLOCKING_TARGET_COUNT * target_duration_s if target_duration_s else PLAYER_KEYFRAME_TIMEOUT_S
             self._waiting_requests.append(_WaitingRequest(request, answer, time.monotonic() + timeout_s))
 
     def check_deadlines(self, now_s: float) -> None:
         if self.packager.failure is None:
             self._live_time_s = now_s
+        if now_s >= self._history_time_s + (_CONTINUATION_TIMEOUT_S if self._waiting_requests else HISTORY_TIMEOUT_S):
+            self.packager.add_history([])
         if not self.packager.is_open:
             self._open_stream()
         if self._waiting_requests and self._waiting_requests[0].deadline_s <= now_s:
@@ -87,6 +97,11 @@ class HlsStream:
         packager, self.packager.is_open = self.packager, True
         self._viewer = Viewer(packager, self.session_count, packager.find_last_sequence(), PLAYER_KEYFRAME_TIMEOUT_S)
         self._feed.add_viewer(self._viewer)
+
+    def _request_history(self, end_sequence: int) -> None:
+        self._history_time_s = time.monotonic()
+        self._data_plane.request_history(self._channel, end_sequence, self.packager.add_history)
+        self._changed.set()
 
     def _answer_requests(self) -> None:
         self._changed.set()
