@@ -78,71 +78,87 @@ def find_feasible_path(
     start_times_s: list[float] = [math.floor(time_s)]
     if capacity is Capacity.RESERVED:
         start_times_s.append(round(time_s - _REPAIR_RETRY_S, 1))
-    usages = (_measure_usage(observations, each) for each in start_times_s)
-    paths = (_search_path(observations, channel, edge, usage, outages, capacity, drained) for usage in usages)
-    return next(filter(None, paths), None)
+    graphs = (_create_graph(observations, time_s, outages, capacity, drained) for time_s in start_times_s)
+    return next(filter(None, (graph.find_path(channel, edge) for graph in graphs)), None)
 
 
-def _search_path(
-    observations: Observations,
-    channel: int,
-    edge: int,
-    usage: _Usage,
-    outages: tuple[Outage, ...],
-    capacity: Capacity,
-    drained: DrainedResources,
-) -> list[int] | None:
-    topology = observations.topology
-    required_kbps, taken_kbps = _compute_required_kbps(observations, [channel]), usage.taken_kbps[capacity]
-    unavailable_nodes = {node for outage in outages for node in outage.unavailable_nodes}
-    cut_trunks = {trunk for outage in outages for trunk in outage.trunks if trunk[0] != trunk[1]}
+class _Graph:
+    """The links that a new branch could use in one second."""
 
-    def get_spare_egress_kbps(node: int) -> float:
-        return 0.0 if node in unavailable_nodes else topology.nodes[node].egress_mbps * 1000 - taken_kbps[node]
+    def __init__(
+        self,
+        observations: Observations,
+        second: float,
+        outages: tuple[Outage, ...],
+        capacity: Capacity,
+        drained: DrainedResources,
+    ) -> None:
+        self._observations, self._capacity, self._drained_nodes = observations, capacity, drained.nodes
+        self._usage = _measure_usage(observations, second)
+        topology, taken_kbps = observations.topology, self._usage.taken_kbps[capacity]
+        self._unavailable_nodes = {node for outage in outages for node in outage.unavailable_nodes}
+        self._spare_egress_kbps = [
+            0.0 if index in self._unavailable_nodes else node.egress_mbps * 1000 - taken_kbps[index]
+            for index, node in enumerate(topology.nodes)
+        ]
+        cut_trunks = {trunk for outage in outages for trunk in outage.trunks}
+        # By source site and target site.
+        self._delays_ms = [{index: site.local_delay_ms} for index, site in enumerate(topology.sites)]
+        self._spare_trunk_kbps = [{index: math.inf} for index in range(len(topology.sites))]
+        for trunk in topology.trunks:
+            if (sites := trunk.sites) not in cut_trunks:
+                self._delays_ms[sites[0]][sites[1]] = trunk.delay_ms
+                if sites not in drained.trunks:
+                    self._spare_trunk_kbps[sites[0]][sites[1]] = trunk.capacity_mbps * 1000 - taken_kbps[sites]
+        self._relays = [
+            [max(edges, key=self._spare_egress_kbps.__getitem__)] if edges else []
+            for edges in observations.faults.site_edges
+        ]
 
-    delays_ms = {(site, site): specification.local_delay_ms for site, specification in enumerate(topology.sites)}
-    open_sites = {site: [site] for site in range(len(topology.sites))}
-    for trunk in topology.trunks:
-        if (sites := (trunk.source_site, trunk.target_site)) not in cut_trunks:
-            delays_ms[sites] = trunk.delay_ms
-            if trunk.capacity_mbps * 1000 - taken_kbps[sites] >= required_kbps and sites not in drained.trunks:
-                open_sites[trunk.source_site].append(trunk.target_site)
-    # A new link ends at `edge` itself, or at the edge of its site that has the most spare egress.
-    link_targets = [
-        [max(edges, key=get_spare_egress_kbps)] if edges else [] for edges in observations.faults.site_edges
-    ]
-    link_targets[topology.nodes[edge].site].append(edge)
+    def find_path(self, channel: int, edge: int) -> list[int] | None:
+        observations, nodes = self._observations, self._observations.topology.nodes
+        required_kbps = _compute_required_kbps(observations, [channel])
+        max_delay_ms = observations.topology.channels[channel].delay_bound_ms * (1 - _QUEUE_DELAY_SHARE)
+        # A new link ends at `edge` itself, or at the edge of its site that has the most spare egress.
+        link_targets = self._relays.copy()
+        link_targets[nodes[edge].site] = [*link_targets[nodes[edge].site], edge]
+        delays_ms = dict.fromkeys(self._unavailable_nodes, -math.inf)  # The least of each node so far.
+        queue = [(0.0, [origin]) for origin in observations.faults.list_origins(channel) if origin not in delays_ms]
+        expanded_sites = set()  # New links from their first node with spare egress are the fastest.
+        while queue:
+            delay_ms, path = heapq.heappop(queue)
+            node, site = path[-1], nodes[path[-1]].site
+            if delay_ms > delays_ms.get(node, 0.0):
+                continue
+            targets = [*self._usage.children.get((channel, node), ())]
+            if node in self._drained_nodes:
+                pass
+            elif self._capacity is Capacity.RESERVED:
+                targets += self._list_reserved_targets(channel, node)
+            elif site not in expanded_sites and self._spare_egress_kbps[node] >= required_kbps:
+                expanded_sites.add(site)
+                for target_site, spare_kbps in self._spare_trunk_kbps[site].items():
+                    if spare_kbps >= required_kbps:
+                        targets += link_targets[target_site]
+            for target in targets:
+                target_delay_ms = delay_ms + self._delays_ms[site].get(nodes[target].site, math.inf) + _HOP_DELAY_MS
+                if target_delay_ms < delays_ms.get(target, max_delay_ms):
+                    if target == edge:
+                        return [*path, edge]
+                    delays_ms[target] = target_delay_ms
+                    heapq.heappush(queue, (target_delay_ms, [*path, target]))
+        return None
 
-    def list_new_children(node: int) -> list[int]:
-        if node in drained.nodes:
-            return []
-        if capacity is Capacity.RESERVED:
-            return [
-                target
-                for target, reserved_kbps in usage.reserved_kbps[node].items()
-                if reserved_kbps >= _compute_required_kbps(observations, {channel, *usage.link_channels[node, target]})
-            ]
-        if get_spare_egress_kbps(node) < required_kbps:
-            return []
-        return [target for site in open_sites[topology.nodes[node].site] for target in link_targets[site]]
+    def _list_reserved_targets(self, channel: int, node: int) -> list[int]:
+        link_channels = self._usage.link_channels
+        return [
+            target
+            for target, reserved_kbps in self._usage.reserved_kbps[node].items()
+            if reserved_kbps >= _compute_required_kbps(self._observations, {channel, *link_channels[node, target]})
+        ]
 
-    max_delay_ms = topology.channels[channel].delay_bound_ms * (1 - _QUEUE_DELAY_SHARE)
-    queue, visited_nodes = (
-        [(0.0, [origin]) for origin in observations.faults.list_origins(channel)],
-        set(unavailable_nodes),
-    )
-    while queue:
-        delay_ms, path = heapq.heappop(queue)
-        node, site = path[-1], topology.nodes[path[-1]].site
-        if node in visited_nodes or delay_ms >= max_delay_ms:
-            continue
-        if node == edge:
-            return path
-        visited_nodes.add(node)
-        for target in {*usage.children.get((channel, node), ()), *list_new_children(node)} - visited_nodes:
-            hop_delay_ms = delays_ms.get((site, topology.nodes[target].site), math.inf) + _HOP_DELAY_MS
-            heapq.heappush(queue, (delay_ms + hop_delay_ms, [*path, target]))
-    return None
+
+_create_graph = lru_cache(maxsize=1024)(_Graph)
 
 
 def can_carry_backlog(

@@ -1,6 +1,7 @@
 """When resources were drained, and when publishers stalled."""
 
 import math
+from functools import cache
 from typing import NamedTuple
 
 from relaytree.testbed.history.run import RunHistory
@@ -14,17 +15,21 @@ class DrainedResources(NamedTuple):
 class OperationTimeline:
     def __init__(self, history: RunHistory) -> None:
         self._manifest, self._scenario = history.manifest, history.scenario
+        self._get_resources = cache(self._resolve_targets)
 
     def find_drained_resources(self, first_time_s: float, last_time_s: float) -> DrainedResources:
         """Return what may have been drained at some time of the interval."""
-        topology = self._scenario.topology
-        targets = {
+        targets = frozenset(
             operation.target
             for operation in self._manifest.operations
             if operation.action == "drain"
             and operation.start_time_s <= last_time_s
             and first_time_s <= (operation.end_time_s or math.inf)
-        }
+        )
+        return self._get_resources(targets)
+
+    def _resolve_targets(self, targets: frozenset[str]) -> DrainedResources:
+        topology = self._scenario.topology
         nodes = frozenset(
             index
             for index, node in enumerate(topology.nodes)
