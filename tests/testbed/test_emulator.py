@@ -1,6 +1,7 @@
 """The link emulator's proxy, on real sockets."""
 
 import asyncio
+import errno
 import socket
 import struct
 import time
@@ -204,3 +205,19 @@ def test_emulators_draw_on_the_same_bucket(tmp_path):
         assert tokens == {3: pytest.approx(5)}
     first.close()
     second.close()
+
+
+async def test_established_connections_outlast_a_shortage_of_descriptors(link, monkeypatch):
+    def fail_with_emfile(*_arguments):
+        raise OSError(errno.EMFILE, "Too many open files")
+
+    child_reader, _child_writer, _parent_reader, parent_writer = await link.open_streams()
+    with monkeypatch.context() as patch:
+        patch.setattr(socket.socket, "accept", fail_with_emfile)
+        _, waiting_writer = await link.connect_child()
+        await wait_until(lambda: link.proxy.descriptor_shortage_count)
+        parent_writer.write(b"frame")
+        assert await child_reader.readexactly(5) == b"frame"
+    waiting_writer.write(b"request")
+    parent_reader, _ = await link.accepted_streams.get()
+    assert await parent_reader.readexactly(7) == b"request"

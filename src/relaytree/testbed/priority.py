@@ -19,7 +19,8 @@ import psutil
 _NODES_PER_DATA_PATH_WEIGHT, _NODES_PER_CONTROL_WEIGHT = 3, 32
 _LINKS_PER_WEIGHT = 2
 _WEIGHT_FACTOR_PER_NICE_STEP = 1.25
-_MAX_NICE_STEP_COUNT = 10  # Nine times the default weight.
+_MAX_NICE_STEP_COUNT = 20
+_MAX_NODE_WEIGHT = 9
 _MIN_BALANCING_INTERVAL_S, _MAX_BALANCING_CPU_SHARE = 1.0, 0.05
 
 
@@ -59,7 +60,7 @@ class NodeWeightBalancer:
             median_count = statistics.median(descriptor_counts.values())
             for pid, duration_s in durations_s.items():
                 link_weight = 1 + (descriptor_counts[pid] - median_count) / _LINKS_PER_WEIGHT
-                _set_session_weight(pid, max(duration_s / median_s, link_weight))
+                _set_session_weight(pid, min(max(duration_s / median_s, link_weight), _MAX_NODE_WEIGHT))
 
 
 def _set_session_weight(pid: int | str, weight: float) -> None:

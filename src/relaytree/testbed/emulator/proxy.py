@@ -17,7 +17,9 @@ import socket
 import struct
 import time
 from collections import Counter, deque
-from collections.abc import Callable
+from collections.abc import Callable, Iterator
+
+import structlog
 
 from relaytree.node.core.links.handshake import MANAGEMENT_MAGIC
 from relaytree.testbed.cluster_layout import ADVERTISED_PORT, LISTEN_PORT, ProcessLayout
@@ -40,6 +42,8 @@ _END_OF_STREAM = b""
 
 # The source node, the target node, the byte count, and the earliest and the latest time at which they were sent.
 LinkBytesRecorder = Callable[[int, int, int, float, float], object]
+
+_logger = structlog.get_logger()
 
 
 class _Side:
@@ -80,7 +84,7 @@ class DelayProxy:
     def __init__(
         self, network: EmulatedNetwork, buckets: SharedBuckets, record_link_bytes: LinkBytesRecorder | None = None
     ) -> None:
-        self.forwarded_bytes = 0
+        self.forwarded_bytes = self.descriptor_shortage_count = 0
         self.link_bytes: Counter[tuple[int, int]] = Counter()
         self._network, self._buckets, self._record_link_bytes = network, buckets, record_link_bytes
         self._throttled_sides: set[_Side] = set()  # Readable, and waiting for tokens.
@@ -148,7 +152,7 @@ class DelayProxy:
         self._epoll.close()
 
     def _accept_connections(self, listener: socket.socket, server: ProcessLayout) -> None:
-        with contextlib.suppress(BlockingIOError):
+        with contextlib.suppress(BlockingIOError), self._suppress_descriptor_shortage():
             while True:
                 client_socket, (host, _) = listener.accept()
                 client = self._network.processes_by_host.get(host)
@@ -157,6 +161,18 @@ class DelayProxy:
                     client_socket.close()
                 else:
                     self._open_connection(client_socket, client, server)
+
+    @contextlib.contextmanager
+    def _suppress_descriptor_shortage(self) -> Iterator[None]:
+        """In a storm of connections, new ones wait or are reset, and the established ones continue."""
+        try:
+            yield
+        except OSError as error:
+            if error.errno != errno.EMFILE:
+                raise
+            if not self.descriptor_shortage_count:
+                _logger.warning("descriptor_limit_reached", socket_count=self.count_sockets())
+            self.descriptor_shortage_count += 1
 
     def _open_connection(self, client_socket: socket.socket, client: ProcessLayout, server: ProcessLayout) -> None:
         now_s = time.monotonic()
@@ -175,7 +191,12 @@ class DelayProxy:
         self._add_timer(now_s + request_delay_s, server_side)
 
     def _connect_side(self, side: _Side) -> None:
-        server_socket = socket.socket()
+        server_socket = None
+        with self._suppress_descriptor_shortage():
+            server_socket = socket.socket()
+        if server_socket is None:
+            self._propagate_reset(side)
+            return
         self._attach_socket(side, server_socket)
         self._update_buckets(side)
         server_socket.bind((side.other.process.host, 0))

@@ -71,7 +71,7 @@ async def _run_until_stdin_closes(job: WorkerJob, streams: list[Stream], start_t
 def main() -> None:
     raise_descriptor_limit()
     job = msgspec.json.decode(sys.stdin.buffer.readline(), type=WorkerJob)
-    raise_session_priority(len(job.edge_urls))
+    raise_session_priority(len(job.edge_urls) + len(job.publishers))
     streams = create_job_streams(job)
     gc.freeze()
     gc.set_threshold(*_GC_THRESHOLDS)
