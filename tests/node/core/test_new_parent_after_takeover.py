@@ -30,10 +30,8 @@ class TakeoverCluster(SimulatedCluster):
         self._schedule_frame(channel, index + 1)
 
 
-@pytest.mark.parametrize("edges", [(1, 2, 3), (1, 2, 3, 4)], ids=["one site", "beside a wide path"])
-@pytest.mark.parametrize(("delay_s", "is_graceful"), [(-0.15, True), (0.05, True), (1.5, True), (1.5, False)])
-def test_loss_of_the_gateway_ends_no_stream(delay_s, edges, is_graceful):
-    """`delay_s` counts from the takeover."""
+def remove_gateway(delay_s, edges, is_graceful):
+    """Return the network, the time of the takeover, and the other edges' sinks. `delay_s` counts from the takeover."""
     trunks = [create_trunk(0, 1, 0.5, 8, capacity_mbps=2.1), create_trunk(0, 2)]
     topology = create_topology([3, 1], trunks, [create_channel(0, 2000)])
     cluster = TakeoverCluster(Scenario(topology, np.empty(0, DEMAND_DTYPE)), VideoSettings(seed=1), 0.0)
@@ -46,7 +44,26 @@ def test_loss_of_the_gateway_ends_no_stream(delay_s, edges, is_graceful):
         gateway.core.start_draining()
         network.run_for(1.0)
     cluster.kill_nodes([gateway.node])
-    network.run_until(takeover_time_s + LATE_STREAM_TIMEOUT_S)
-    sinks = [sinks[0] for edge, sinks in requests.items() if edge != gateway.node]
+    return network, takeover_time_s, [sinks[0] for edge, sinks in requests.items() if edge != gateway.node]
+
+
+def assert_uninterrupted(network, sinks):
     assert [(sink.gaps, sink.refusal) for sink in sinks] == [([], None)] * len(sinks)
     assert min(sink.frame_time_s for sink in sinks) > network.now_s - 0.4
+
+
+@pytest.mark.parametrize("edges", [(1, 2, 3), (1, 2, 3, 4)], ids=["one site", "beside a wide path"])
+@pytest.mark.parametrize(("delay_s", "is_graceful"), [(-0.15, True), (0.05, True), (1.5, True), (1.5, False)])
+def test_loss_of_the_gateway_ends_no_stream_before_the_lateness_timeout(delay_s, edges, is_graceful):
+    network, takeover_time_s, sinks = remove_gateway(delay_s, edges, is_graceful)
+    network.run_until(takeover_time_s + LATE_STREAM_TIMEOUT_S)
+    assert_uninterrupted(network, sinks)
+
+
+@pytest.mark.xfail(reason="K23", strict=True, raises=AssertionError)
+@pytest.mark.parametrize("is_graceful", [True, False])
+def test_loss_of_the_gateway_ends_no_stream(is_graceful):
+    """The trunk has the capacity for the live stream, but does not drain the GOP within the lateness timeout."""
+    network, _, sinks = remove_gateway(1.5, (1, 2, 3), is_graceful)
+    network.run_for(12.0)
+    assert_uninterrupted(network, sinks)

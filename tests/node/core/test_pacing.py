@@ -54,7 +54,7 @@ def test_backlogs_of_all_channels_at_once_lose_no_frame(backlog_s):
 
 @pytest.mark.parametrize(
     "hop_delay_s",
-    [0.005, 0.02, pytest.param(0.04, marks=pytest.mark.xfail(reason="K23", strict=True, raises=AssertionError))],
+    [0.005, 0.02, 0.03, pytest.param(0.04, marks=pytest.mark.xfail(reason="K23", strict=True, raises=AssertionError))],
 )
 def test_large_first_keyframe_meets_the_bound(hop_delay_s):
     channel = msgspec.structs.replace(VIDEO, bitrate_kbps=4000)
