@@ -80,7 +80,7 @@ def seal_parts(key_state, parts):
     sealer, outputs = records.RecordSealer(*key_state), []
     for index, part in enumerate(parts):
         sealer.is_key_update_due = index % 3 == 2
-        outputs.append(b"".join(sealer.seal_records(sealer.split_records(part))))
+        outputs.append(sealer.seal_data(part))
     return outputs
 
 

@@ -2,6 +2,7 @@
 
 import asyncio
 import time
+from array import array
 from collections.abc import AsyncIterator
 from contextlib import asynccontextmanager
 from dataclasses import dataclass
@@ -52,6 +53,7 @@ class FakeDataPlane:
         self.plan.apply_update(NodeUpdate(1, "hash", None, directory=encode_directory(_DIRECTORY)))
         self.child, self.clocks = child, OriginClocks()
         self.listener: ChannelListener | None = None
+        self._filter_frames = lambda _data, offsets: offsets
         self.viewer_count = 0
         self.frames: dict[int, bytes] = {}
         self.demoted_sequences = range(0)
@@ -72,7 +74,7 @@ class FakeDataPlane:
         self.frames.pop(sequence - _BUFFERED_FRAME_COUNT, None)
         if frame[RECORD_OFFSET + 1] & KEYFRAME_FLAG:
             self.keyframe_sequence = max(sequence, self.keyframe_sequence or 0)
-        if self.listener is not None:
+        if self.listener is not None and self._filter_frames(frame, array("q", [0])):
             self.listener.handle_frame(sequence, frame)
 
     def send_keepalive(self) -> None:
@@ -90,6 +92,9 @@ class FakeDataPlane:
 
     def set_viewer_load(self, load) -> None:
         self.viewer_load = load
+
+    def set_frame_filter(self, frame_filter) -> None:
+        self._filter_frames = frame_filter
 
     def record_deferrable_work(self, duration_s: float) -> None:
         """The test sets `overload`."""

@@ -5,7 +5,8 @@ No callback runs inside `watch_channel`, `unwatch_channel` or `request_replay`, 
 """
 
 import math
-from collections.abc import Callable, Mapping
+from array import array
+from collections.abc import Callable, Mapping, Sequence
 from typing import Protocol
 
 import msgspec
@@ -23,6 +24,9 @@ Buffer = bytes | memoryview
 # so nothing may hold it much longer than the replay buffer does. From this offset it is a complete record of the frames
 # API, so `memoryview(frame)[RECORD_OFFSET:]` can be written to a viewer unchanged.
 RECORD_OFFSET = 19
+
+# Takes a buffer and the offsets of live frames in it, which it may overwrite. Returns those that it has not delivered.
+FrameFilter = Callable[[Buffer, "array[int]"], Sequence[int]]
 
 
 class ChannelListener(Protocol):
@@ -154,6 +158,9 @@ class DataPlane(Protocol):
 
     def set_viewer_load(self, load: ViewerLoad) -> None:
         """Set the source of the figures that other edges and the planner receive."""
+
+    def set_frame_filter(self, frame_filter: FrameFilter) -> None:
+        """Offer each batch of watched frames to `frame_filter`, before their listeners."""
 
     def record_deferrable_work(self, duration_s: float) -> None:
         """Leave `duration_s` out of the CPU time by which the node judges its load, because it yields to forwarding."""

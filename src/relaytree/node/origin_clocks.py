@@ -13,12 +13,13 @@ MAX_ORIGIN_CLOCK_COUNT = 3  # The replay buffer can have frames from before a ch
 
 
 class OriginClocks:
-    __slots__ = ("_first_sequence", "_offset_us", "offsets_ms")
+    __slots__ = ("_first_sequence", "_offset_us", "handle_change", "offsets_ms")
 
     def __init__(self) -> None:
         # This node's clock minus an origin's, by the first sequence number of that origin, in ascending order.
         self.offsets_ms: dict[int, int] = {}
         self._first_sequence = self._offset_us = 0  # The last entry.
+        self.handle_change: Callable[[], None] | None = None
 
     def add_offsets(self, offsets_ms: Mapping[int, int]) -> bool:
         """Add or replace entries, and return whether any has changed."""
@@ -27,7 +28,13 @@ class OriginClocks:
             return False
         self.offsets_ms, self._first_sequence = merged_offsets_ms, max(merged_offsets_ms)
         self._offset_us = 1000 * merged_offsets_ms[self._first_sequence]
+        if self.handle_change is not None:
+            self.handle_change()
         return True
+
+    def get_final_offset_us(self, sequence: int) -> int | None:
+        """Return the offset of frame `sequence`, if all later frames have the same."""
+        return self._offset_us if sequence >= self._first_sequence else None
 
     def read_ingest_time_us(self, frame: bytes | memoryview) -> int:
         """Return when `frame` reached its origin, on this node's clock."""

@@ -61,9 +61,8 @@ def split_frame(frame: Buffer) -> tuple[Buffer, Stamp | None]:
     return frame[PAYLOAD_OFFSET:end], _decoder.decode(frame[end:-_SIZE_BYTES])
 
 
-def remove_stamp(frame: Buffer) -> bytes:
-    """Return the frame as the publisher sent it. Requires that `frame[RECORD_OFFSET]` is not 0."""
-    view, end = memoryview(frame), _find_payload_end(frame)
-    _, flags, _, sequence, origin_time_us = RECORD_HEADER.unpack_from(view, RECORD_OFFSET)
-    header = RECORD_HEADER.pack(RecordKind.FRAME, flags, end - PAYLOAD_OFFSET, sequence, origin_time_us)
-    return b"".join((view[:RECORD_OFFSET], header, view[PAYLOAD_OFFSET:end]))
+def remove_stamp(record: Buffer) -> bytes:
+    """Return the record as the publisher sent it. Requires that its kind is not 0."""
+    end, (_, flags, _, sequence, origin_time_us) = _find_payload_end(record), RECORD_HEADER.unpack_from(record)
+    header = RECORD_HEADER.pack(RecordKind.FRAME, flags, end - RECORD_HEADER.size, sequence, origin_time_us)
+    return b"".join((header, memoryview(record)[RECORD_HEADER.size : end]))

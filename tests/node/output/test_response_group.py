@@ -2,16 +2,23 @@
 
 import time
 from types import SimpleNamespace
-from unittest.mock import Mock
 
 from relaytree.node.output.responses import RecordResponse, ResponseGroup, StreamCounters
-from relaytree.node.workers.messages import StreamFormat
+from relaytree.node.workers.frame_router import FrameRouter
+from relaytree.node.workers.messages import SetGroup, StreamFormat
 from tests.support.fake_data_plane import create_frame
 
 
 def measure_cpu_time_per_stream_s(stream_count: int) -> float:
     """Add `stream_count` streams, and remove all but the first, as after the death of their worker."""
-    queue, group, frame = Mock(store=None, add_command=lambda _command: None), ResponseGroup(), create_frame(1, 0)
+    members, receivers = set(), []
+
+    def apply_command(command) -> None:
+        if isinstance(command, SetGroup):
+            (members.remove if command.group_id is None else members.add)(command.connection_id)
+
+    queue = SimpleNamespace(add_command=apply_command, write_records=lambda _command: receivers.append(sorted(members)))
+    group, frame = ResponseGroup(FrameRouter(queue)), create_frame(1, 0)
     worker, counters = SimpleNamespace(queue=queue), StreamCounters()
     transports = [SimpleNamespace(connection_id=index, worker=worker) for index in range(stream_count)]
     sinks = [RecordResponse(transport, counters) for transport in transports]
@@ -24,7 +31,7 @@ def measure_cpu_time_per_stream_s(stream_count: int) -> float:
         group.remove_sink(sink)
     group.write_frame(frame)
     duration_s = time.thread_time() - start_time_s
-    assert [call.args[0] for call in queue.write_frame.call_args_list] == [list(range(stream_count)), [0]]
+    assert receivers == [list(range(stream_count)), [0]]
     return duration_s / stream_count
 
 

@@ -9,7 +9,6 @@ import ssl
 import pytest
 from OpenSSL import SSL
 
-from relaytree.node.io.tls.records import RecordSealer
 from relaytree.node.io.tls.session import TlsSession, create_context
 from relaytree.node.workers import pool
 from relaytree.runtime.config import HTTPS_IDENTITY_FILE, IDENTITY_FILE
@@ -151,8 +150,8 @@ def test_sealer_continues_the_session_through_key_updates(process_directory, mon
     data = os.urandom(40_000)
     assert (decrypt_output(session.encrypt_data(b"headers")), session.sealer) == (b"headers", None)
     assert decrypt_output(session.encrypt_data(data)) == data
-    outputs = [session.sealer.seal_records(RecordSealer.split_records(data)) for _ in range(4)]
-    assert sorted(len(buffers) // 2 for buffers in outputs) == [3, 3, 4, 4]  # A fourth record is a KeyUpdate.
-    assert [decrypt_output(b"".join(buffers)) for buffers in outputs] == [data] * 4
+    outputs = [session.encrypt_data(data) for _ in range(4)]
+    assert sorted(len(output) - len(data) for output in outputs) == [66, 66, 93, 93]  # A KeyUpdate has 27 bytes.
+    assert [decrypt_output(output) for output in outputs] == [data] * 4
     with pytest.raises(SSL.ZeroReturnError):
         decrypt_output(session.encrypt_final_alert())

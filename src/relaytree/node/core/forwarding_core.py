@@ -31,7 +31,7 @@ from relaytree.node.core.subscriptions.end_marks import has_end_mark
 from relaytree.node.core.subscriptions.retry_suppression import postpone_update, should_skip_epoch_retry
 from relaytree.node.core.subscriptions.upstream import UpstreamManager
 from relaytree.node.core.wire import PathState
-from relaytree.node.interface import Buffer, ChannelListener, FrameSource, NodeStatus
+from relaytree.node.interface import Buffer, ChannelListener, FrameFilter, FrameSource, NodeStatus
 from relaytree.node.origin_clocks import OriginClocks
 from relaytree.node.timing import (
     ADMISSION_TIMEOUT_S,
@@ -151,6 +151,9 @@ class ForwardingCore:
 
     def get_status(self) -> NodeStatus:
         return reporting.create_status(self.state, self.is_draining())
+
+    def set_frame_filter(self, frame_filter: FrameFilter) -> None:
+        self.state.filter_frames = frame_filter
 
     def watch_channel(self, channel: int, listener: ChannelListener) -> None:
         state = self.state.get_or_create_channel(channel)

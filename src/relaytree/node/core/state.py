@@ -50,7 +50,7 @@ from relaytree.node.core.wire import (
     Subscribe,
     encode_message,
 )
-from relaytree.node.interface import Buffer, NodeCounters
+from relaytree.node.interface import Buffer, FrameFilter, NodeCounters
 from relaytree.node.origin_clocks import OriginClocks
 from relaytree.node.timing import (
     AVOIDANCE_DURATION_S,
@@ -557,6 +557,7 @@ class NodeState:
         self.is_draining = False
         self.has_leader = True  # A planner that can save epochs receives the node's reports.
         self.overload = OverloadState(name)
+        self.filter_frames: FrameFilter = lambda _data, offsets: offsets
         self.report_callback: Callable[[], None] = lambda: None
         self.channels: dict[int, Channel] = {}
         self.shed_repair_epochs: dict[int, int | None] = {}  # By channel: the epoch in which a repair was last shed.

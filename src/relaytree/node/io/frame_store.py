@@ -3,7 +3,6 @@
 A block is overwritten only after every worker has answered a report request that followed the block's last use.
 """
 
-import bisect
 import ctypes
 import mmap
 import os
@@ -20,8 +19,6 @@ BLOCK_SIZE_BYTES = LARGE_BLOCK_SIZE  # No buffer is larger.
 _MIN_STORE_SIZE_BYTES, _MAX_STORE_SIZE_BYTES = 512 << 20, 64 << 30
 _MAX_USED_SHARE = 0.75  # The rest lasts until the next report request.
 _MAX_IDLE_REPORT_COUNT = 20  # The memory of a block that is not reused for this long is released.
-_MAX_HISTORY_LENGTH = 128
-_HISTORY_MARGIN_COUNT = 3  # A stream's command follows within two loop iterations, each with at most one request.
 
 _memfd_create = ctypes.CDLL(None, use_errno=True).memfd_create  # `os` lacks it if Python was built for glibc < 2.27.
 _MFD_CLOEXEC = 1
@@ -69,13 +66,20 @@ class FrameStore:
         self.requested_number = self._answered_number = report_number
         self._cached_frame_offsets: dict[bytes, int] = {}  # Since the latest report request.
 
+    def reserve_space(self, size_bytes: int) -> tuple[mmap.mmap, int]:
+        """Return the memory, and an offset from which the caller may write up to `size_bytes` and `commit_space`."""
+        if self._offset + size_bytes > self._block_end:
+            self._start_block()
+        return self._memory, self._offset
+
+    def commit_space(self, end_offset: int) -> None:
+        self._offset = end_offset
+
     def store_data(self, data: Buffer) -> int:
         """Return the offset of the copy."""
-        if self._offset + len(data) > self._block_end:
-            self._start_block()
-        offset = self._offset
-        self._offset = end = offset + len(data)
-        self._memory[offset:end] = data
+        memory, offset = self.reserve_space(len(data))
+        memory[offset : offset + len(data)] = data
+        self.commit_space(offset + len(data))
         return offset
 
     def store_frame(self, frame: Buffer) -> int:
@@ -120,23 +124,3 @@ class FrameStore:
             return self._released_offsets.pop()
         self._unused_offset += BLOCK_SIZE_BYTES
         return self._unused_offset - BLOCK_SIZE_BYTES
-
-
-class FrameHistory:
-    """Stores one channel's consecutive frames. A stream that begins with the latest of them then costs no copy."""
-
-    def __init__(self, store: FrameStore) -> None:
-        self.store = store
-        self._offsets: deque[int] = deque(maxlen=_MAX_HISTORY_LENGTH)
-        self._report_numbers: deque[int] = deque(maxlen=_MAX_HISTORY_LENGTH)
-
-    def store_frame(self, frame: Buffer) -> int:
-        self._offsets.append(offset := self.store.store_frame(frame))
-        self._report_numbers.append(self.store.requested_number)
-        return offset
-
-    def list_offsets(self, max_count: int) -> list[int]:
-        """Return those of the latest frames. They stay valid for `_HISTORY_MARGIN_COUNT` report requests."""
-        min_number = self.store.requested_number - self.store.retained_report_count + _HISTORY_MARGIN_COUNT
-        start = max(bisect.bisect_left(self._report_numbers, min_number), len(self._offsets) - max_count)
-        return list(self._offsets)[start:]

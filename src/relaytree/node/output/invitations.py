@@ -58,7 +58,7 @@ class Invitations:
 
     def _may_invite(self, sink: RecordResponse) -> bool:
         """A record would accept a request that still waits for its first frame."""
-        return sink.destination is not None and sink not in self._invited_sinks
+        return sink.has_started and sink not in self._invited_sinks
 
     def _list_movable_audiences(self) -> list[tuple[int, list[RecordResponse]]]:
         """Only a frames request can resume, and a viewer that has ignored an invitation keeps the branch open."""

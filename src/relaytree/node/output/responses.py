@@ -1,6 +1,7 @@
 """The `Sink`s of the two response formats. They pass a stream's output to the worker that has its connection."""
 
 import asyncio
+from array import array
 from collections import Counter
 from collections.abc import Callable, Mapping
 from dataclasses import dataclass, field
@@ -13,15 +14,11 @@ from relaytree.node.core.streams.ordering import Gap
 from relaytree.node.core.streams.viewer import Sink, SinkGroup
 from relaytree.node.ingest.mpegts import NULL_PACKET
 from relaytree.node.interface import RECORD_OFFSET, Buffer
-from relaytree.node.io.frame_store import FrameHistory
-from relaytree.node.stamps import remove_stamp
 from relaytree.node.workers import messages
-from relaytree.node.workers.handle import CommandQueue, WorkerTransport
+from relaytree.node.workers.frame_router import FrameRouter
+from relaytree.node.workers.handle import WorkerTransport
 
 _KEEPALIVE_RECORD = encode_record(RecordKind.KEEPALIVE)
-
-# The streams that one command can address: their queue, whether they are chunked, and their record offset.
-_Destination = tuple[CommandQueue, bool, int]
 
 
 @dataclass
@@ -38,7 +35,7 @@ class RecordResponse:
     requires_keyframe = False
 
     def __init__(self, transport: WorkerTransport, counters: StreamCounters) -> None:
-        self.destination: _Destination | None = None  # Set by `start_body`.
+        self.has_started = False  # Set by `start_body`.
         self.connection_id, self.queue = transport.connection_id, transport.worker.queue
         self._transport, self._counters = transport, counters
         self.decision = asyncio.get_running_loop().create_future()  # Done at the first write, or at a refusal.
@@ -55,16 +52,18 @@ class RecordResponse:
         ]
         self._queued_output.clear()
         queue.add_command(messages.StartStream(self.connection_id, stream_format, output))
-        self.destination = queue, stream_format.is_chunked, stream_format.record_offset
+        self.has_started = True
         self._transport.handle_stream_failure = self.close
 
     def write_frame(self, frame: Buffer) -> None:
-        if frame[RECORD_OFFSET]:
-            frame = remove_stamp(frame)
-        if self.destination is None:
-            self._queue_output(frame)
-        else:
-            self.queue.write_frame([self.connection_id], frame)
+        """After `start_body`, frames go through a `ResponseGroup`."""
+        assert not self.has_started
+        self._queue_output(frame)
+
+    def accepts_frame(self, frame: Buffer) -> bool:
+        """Return whether the stream gets `frame`. It then gets every later frame until a gap."""
+        self.requires_keyframe &= not frame[RECORD_OFFSET + 1] & KEYFRAME_FLAG
+        return not self.requires_keyframe
 
     def write_stored_frames(self, offsets: list[int]) -> None:
         """Like `write_frame` before `start_body`, for frames in the store of `queue`."""
@@ -103,7 +102,7 @@ class RecordResponse:
         return encode_record(RecordKind.END, msgspec.json.encode(refusal))
 
     def write_data(self, data: bytes) -> None:
-        if self.destination is None:
+        if not self.has_started:
             self._queue_output((data,))
         else:
             self.queue.add_command(messages.WriteToStream(self.connection_id, data))
@@ -121,9 +120,8 @@ class TransportStreamResponse(RecordResponse):
     record_offset = RECORD_HEADER.size
 
     def write_frame(self, frame: Buffer) -> None:
-        if self.requires_keyframe and not frame[RECORD_OFFSET + 1] & KEYFRAME_FLAG:
+        if not self.accepts_frame(frame):
             return
-        self.requires_keyframe = False
         if len(frame) > RECORD_OFFSET + RECORD_HEADER.size:
             super().write_frame(frame)
         elif not self.decision.done():  # The feed has started the stream, so no timeout would answer the request.
@@ -155,95 +153,68 @@ class AdmissionResponse(RecordResponse):
 
 
 class ResponseGroup(SinkGroup):
-    """Writes a frame to all `RecordResponse`s of one queue and format with one command. Other sinks get its stamp."""
+    """Writes a frame to all of its `RecordResponse`s through one group of `router`. Other sinks also get its stamp."""
 
-    def __init__(self) -> None:
+    def __init__(self, router: FrameRouter) -> None:
         super().__init__()
-        self._connection_ids: dict[_Destination, dict[int, None]] = {}
-        # Copies of those, made at the next frame after a change. Queued commands refer to the lists, so none changes.
-        self._connection_id_lists: dict[_Destination, list[int]] = {}
+        self._router = router
+        self._id: int | None = None  # Set while a response is a member.
         self._separate_responses: dict[RecordResponse, None] = {}  # They are new, or wait for a keyframe.
         self._other_sinks: list[Sink] = []
-        self._history: FrameHistory | None = None  # It ends with the group's latest frame.
-        # Set while one command to the worker processes covers the group. A full edge has a cache miss for each object.
-        self._only_command: tuple[CommandQueue, list[int], FrameHistory] | None = None
+
+    def get_id(self) -> int | None:
+        return None if self._separate_responses or self._other_sinks else self._id
 
     def add_sink(self, sink: Sink) -> None:
+        super().add_sink(sink)
         if isinstance(sink, RecordResponse):
             self._separate_responses[sink] = None
-        elif sink not in self.sinks:
+        else:
             self._other_sinks.append(sink)
-        self.sinks[sink] = self._only_command = None
 
     def remove_sink(self, sink: Sink) -> None:
         super().remove_sink(sink)
-        self._only_command = None
-        if not isinstance(sink, RecordResponse):
-            self._other_sinks.remove(sink)
-            return
-        if sink in self._separate_responses:
+        if isinstance(sink, RecordResponse):
+            self._separate_response(sink)
             del self._separate_responses[sink]
-            return
-        assert sink.destination is not None
-        self._connection_id_lists.pop(sink.destination, None)
-        del self._connection_ids[sink.destination][sink.connection_id]
-        if not self._connection_ids[sink.destination]:
-            del self._connection_ids[sink.destination]
+        else:
+            self._other_sinks.remove(sink)
 
     def write_frame(self, frame: Buffer) -> None:
-        if self._only_command is None:
-            for sink in self._other_sinks:
-                sink.write_frame(frame)
-            if len(self._other_sinks) == len(self.sinks):
-                self._history = None
-                return
-        if frame[RECORD_OFFSET]:
-            frame = remove_stamp(frame)
-        if self._only_command is not None:
-            queue, connection_ids, only_history = self._only_command
-            queue.add_command(messages.WriteFrame(connection_ids, only_history.store_frame(frame)))
-            return
+        for sink in self._other_sinks:
+            sink.write_frame(frame)
         if self._separate_responses:
             self._write_to_separate_responses(frame)
-        history, self._history, offset = self._history, None, 0
-        for destination, members in self._connection_ids.items():
-            if destination not in self._connection_id_lists:
-                self._connection_id_lists[destination] = list(members)
-            queue, connection_ids = destination[0], self._connection_id_lists[destination]
-            if queue.store is None:
-                queue.write_frame(connection_ids, frame)
-                continue
-            if self._history is None or self._history.store is not queue.store:
-                self._history = history if history and history.store is queue.store else FrameHistory(queue.store)
-                offset = self._history.store_frame(frame)
-            queue.add_command(messages.WriteFrame(connection_ids, offset))
-            if len(connection_ids) == len(self.sinks):
-                self._only_command = queue, connection_ids, self._history
+        if self._id is not None:
+            self._router.write_records(frame, array("q", (self._id, RECORD_OFFSET, len(frame) - RECORD_OFFSET)))
 
     def write_cached_frames(self, sink: Sink, frames: Mapping[int, Buffer], sequences: range) -> None:
-        if not isinstance(sink, RecordResponse):
+        if self._id is None or not isinstance(sink, RecordResponse) or sink.requires_keyframe:
             super().write_cached_frames(sink, frames, sequences)
             return
-        offsets = []
-        if self._history is not None and self._history.store is sink.queue.store and not sink.requires_keyframe:
-            offsets = self._history.list_offsets(len(sequences))
+        offsets = self._router.list_stored_offsets(self._id, sink.queue, len(sequences))
         super().write_cached_frames(sink, frames, sequences[: len(sequences) - len(offsets)])
         sink.write_stored_frames(offsets)
 
     def write_gap(self, gap: Gap, reason: str) -> None:
         super().write_gap(gap, reason)
-        self._connection_ids.clear()
-        self._connection_id_lists.clear()
-        self._history = None
+        if self._id is not None:
+            self._router.clear_history(self._id)
         for sink in self.sinks:
-            self.add_sink(sink)
+            if isinstance(sink, RecordResponse) and sink.requires_keyframe:
+                self._separate_response(sink)
+
+    def _separate_response(self, response: RecordResponse) -> None:
+        if response not in self._separate_responses:
+            assert self._id is not None
+            self._id = self._router.remove_stream(self._id, response.queue, response.connection_id)
+            self._separate_responses[response] = None
 
     def _write_to_separate_responses(self, frame: Buffer) -> None:
-        """Those that take every frame from now on join `_connection_ids` instead."""
+        """Those that take every frame from now on become members instead."""
         for response in list(self._separate_responses):
-            if (destination := response.destination) is None or response.requires_keyframe:
+            if not response.has_started:
                 response.write_frame(frame)
-            else:
+            elif response.accepts_frame(frame):
                 del self._separate_responses[response]
-                self._connection_ids.setdefault(destination, {})[response.connection_id] = None
-                self._connection_id_lists.pop(destination, None)
+                self._id = self._router.add_stream(self._id, response.queue, response.connection_id)

@@ -15,6 +15,7 @@ from relaytree.model.errors import InputError
 from relaytree.model.node_plan import BACKUP_TREE, PRIMARY_TREE, StaleIndexes
 from relaytree.model.refusal import Refusal
 from relaytree.node.core.streams.feed import ChannelFeed
+from relaytree.node.core.streams.steady_feeds import SteadyFeeds
 from relaytree.node.core.streams.viewer import Sink, Viewer
 from relaytree.node.interface import DataPlane
 from relaytree.node.output.capacity import Allocation, ViewerCapacity
@@ -95,7 +96,9 @@ class SubscriptionService:
         self._invitations = Invitations(self.router, self._feeds, self.subscriptions)
         self.arrivals = ArrivalMonitor()
         self.redirect_notices = RedirectNotices(data_plane.plan, self.arrivals)
+        self._steady_feeds = SteadyFeeds(time.monotonic, pool.router.write_records)
         data_plane.set_viewer_load(self)
+        data_plane.set_frame_filter(self._steady_feeds.write_frames)
         data_plane.plan.stale_index_callbacks.append(self._discard_channels)
         data_plane.plan.directory_callbacks.append(self._end_streams_if_removed)
 
@@ -324,7 +327,10 @@ class SubscriptionService:
 
     def get_feed(self, channel: int) -> ChannelFeed:
         if channel not in self._feeds:
-            self._feeds[channel] = ChannelFeed(channel, self._data_plane, _LoopClock(), ResponseGroup)
+            create_group = partial(ResponseGroup, self._pool.router)
+            self._feeds[channel] = ChannelFeed(
+                channel, self._data_plane, _LoopClock(), create_group, self._steady_feeds
+            )
         return self._feeds[channel]
 
 

@@ -13,10 +13,11 @@ from relaytree.node.interface import Buffer
 from relaytree.node.workers.messages import READ_WINDOW_BYTES, StreamFormat
 
 if TYPE_CHECKING:
-    from relaytree.node.io.tls.records import PlainRecord
+    from relaytree.node.io.tls.records import PlainRecords, RecordSealer
     from relaytree.node.io.tls.session import TlsSession
 
 # The most that is encrypted at once, which bounds the output that a blocked connection does not share with others.
+# It is at most `records.MAX_SPLIT_BYTES`.
 MAX_SEGMENT_BYTES = 192 << 10
 # tcpi_snd_mss, tcpi_unacked, tcpi_notsent_bytes and tcpi_snd_wnd of `struct tcp_info` (Linux 5.4).
 _TCP_INFO = struct.Struct("=16xI4xI116xI80xI")
@@ -27,7 +28,7 @@ class Segment(msgspec.Struct, gc=False):
     """The plaintext of one write, which connections share."""
 
     data: bytes
-    records: "list[PlainRecord] | None" = None
+    records: "PlainRecords | None" = None
 
 
 class Chunk(msgspec.Struct, eq=False, gc=False):
@@ -66,6 +67,7 @@ class Connection:
         "_listener",
         "_loop",
         "_read_size_bytes",
+        "_sealer",
         "_segments",
         "_socket",
         "_tls",
@@ -93,6 +95,7 @@ class Connection:
         self._socket = socket.SocketType(fileno=descriptor)
         self._socket.setblocking(False)
         self._loop = asyncio.get_running_loop()
+        self._sealer: RecordSealer | None = None  # Of `_tls`.
         self._unsent = b""  # Encrypted already. It precedes `_segments`.
         self._segments: list[Segment] = []
         self._read_size_bytes = 0
@@ -121,35 +124,39 @@ class Connection:
             return b""
         self.is_handshaking = not data and (self.is_handshaking or bool(output))
         if output:
-            self._send_encrypted([output])
+            self._send_data(output)
         self._read_size_bytes += len(data)
         if self._read_size_bytes < READ_WINDOW_BYTES and self._descriptor >= 0:
             self._loop.add_reader(self._descriptor, self._handle_readable)
         return data
 
     def send_segments(self, segments: Sequence[Segment]) -> None:
-        tls = self._tls
         for segment in segments:
             if self.is_blocked:
                 self._segments.append(segment)
-            elif tls is None:
-                self._send_encrypted([segment.data])
-            elif (sealer := tls.sealer) is not None:
-                if segment.records is None:
-                    segment.records = sealer.split_records(segment.data)
-                self._send_encrypted(sealer.seal_records(segment.records))
+            elif (sealer := self._sealer) is not None:
+                if (records := segment.records) is None:
+                    records = segment.records = sealer.split_records(segment.data)
+                if sealer.is_key_update_due:
+                    self._send_data(sealer.seal_key_update())
+                sealer.seal_records(records)
+                self._send_buffers(records.buffers, records.size_bytes)
+            elif self._tls is None:
+                self._send_buffers((segment.data,), len(segment.data))
             else:
                 try:
-                    self._send_encrypted([tls.encrypt_data(segment.data)])
+                    self._send_data(self._tls.encrypt_data(segment.data))
                 except ConnectionError:
                     self.abort()
+                self._sealer = self._tls.sealer
 
-    def send_buffers(self, buffers: Sequence[Buffer]) -> None:
-        """Write plaintext that no other connection shares. Requires that `is_blocked` is False."""
+    def send_body(self, data: Buffer, is_chunked: bool) -> None:
+        """Write a part of the body that no other connection shares."""
+        header, trailer = (b"%x\r\n" % len(data), b"\r\n") if is_chunked else (b"", b"")
         if self._tls is None:
-            self._send_encrypted(buffers)
+            self._send_buffers((header, data, trailer), len(header) + len(data) + len(trailer))
         else:
-            self.send_segments(split_segments(b"".join(buffers)))
+            self.send_segments(split_segments(b"".join((header, data, trailer))))
 
     def resume_writing(self) -> None:
         if self._descriptor < 0:
@@ -157,7 +164,7 @@ class Connection:
         unsent, segments = self._unsent, self._segments
         self.is_blocked, self._unsent, self._segments = False, b"", []
         if unsent:
-            self._send_encrypted([unsent])
+            self._send_data(unsent)
         self.send_segments(segments)
         if self._is_closing:
             self.close()
@@ -200,26 +207,27 @@ class Connection:
 
     def _send_final_alert(self) -> None:
         if self._tls is not None and not self._is_reset_on_close:
-            self._send_encrypted([self._tls.encrypt_final_alert()])
+            self._send_data(self._tls.encrypt_final_alert())
 
-    def _send_encrypted(self, buffers: Sequence[Buffer]) -> None:
+    def _send_data(self, data: bytes) -> None:
+        self._send_buffers((data,), len(data))
+
+    def _send_buffers(self, buffers: Sequence[Buffer], size_bytes: int) -> None:
+        """Send or copy `buffers`, which are encrypted already and have `size_bytes` in total."""
         if self.is_blocked:
             self._unsent += b"".join(buffers)
             return
         try:
-            sent_bytes = os.writev(self._descriptor, buffers)
+            if (sent_bytes := os.writev(self._descriptor, buffers)) == size_bytes:
+                return
         except BlockingIOError:
             sent_bytes = 0
         except OSError:
             self.abort()
             return
-        unsent_bytes = -sent_bytes
-        for buffer in buffers:  # Faster than `sum` and `map` for a few buffers, with cold caches.
-            unsent_bytes += len(buffer)
-        if unsent_bytes:
-            self.is_blocked, self._unsent = True, b"".join(buffers)[sent_bytes:]
-            self._loop.add_writer(self._descriptor, self._handle_writable)
-            self.detect_buffering()
+        self.is_blocked, self._unsent = True, b"".join(buffers)[sent_bytes:]
+        self._loop.add_writer(self._descriptor, self._handle_writable)
+        self.detect_buffering()
 
     def _handle_readable(self) -> None:
         self._loop.remove_reader(self._descriptor)

@@ -19,6 +19,7 @@ from relaytree.node.workers.worker import Worker
 
 HandleEvents = Callable[["WorkerHandle", list[Event]], None]
 
+_MAX_IMMEDIATE_RECORD_COUNT = 4
 _END_OF_HEADERS = re.compile(rb"[^\r\n]\r?\n\r?\n")
 
 
@@ -44,9 +45,6 @@ class CommandQueue(ABC):
             self._send_batch(batch)
 
     @abstractmethod
-    def write_frame(self, connection_ids: list[int], frame: Buffer) -> None: ...
-
-    @abstractmethod
     def share_cached_frame(self, frame: Buffer) -> RecordReference:
         """Return a reference for a command of this iteration. Streams that start together get the same one."""
 
@@ -58,24 +56,27 @@ class ProcessQueue(CommandQueue):
         super().__init__(send_batch)
         self.store = store
 
-    def write_frame(self, connection_ids: list[int], frame: Buffer) -> None:
-        self.add_command(messages.WriteFrame(connection_ids, self.store.store_frame(frame)))
-
     def share_cached_frame(self, frame: Buffer) -> RecordReference:
         return self.store.store_cached_frame(frame)
 
 
-class _LocalQueue(CommandQueue):
+class LocalQueue(CommandQueue):
     def __init__(self, worker: Worker) -> None:
         super().__init__(worker.apply_commands)
+        self._worker = worker
         self._cached_records: dict[bytes, RecordReference] = {}
 
     def flush_commands(self) -> None:
         self._cached_records.clear()
         super().flush_commands()
 
-    def write_frame(self, connection_ids: list[int], frame: Buffer) -> None:
-        self.add_command(messages.WriteFrame(connection_ids, memoryview(frame)[RECORD_OFFSET:]))
+    def write_records(self, command: messages.WriteRecords) -> None:
+        """Many records follow the writes to overlay children. A few do not repay another iteration of the loop."""
+        if self._batch is None and len(command.records) <= 3 * _MAX_IMMEDIATE_RECORD_COUNT and self._worker.is_small():
+            now_s = time.monotonic()
+            self._worker.apply_commands(CommandBatch(now_s, [command], now_s))
+        else:
+            self.add_command(command)
 
     def share_cached_frame(self, frame: Buffer) -> RecordReference:
         return self._cached_records.setdefault(identify_frame(frame), memoryview(frame)[RECORD_OFFSET:])
@@ -101,10 +102,12 @@ class WorkerHandle:
 class LocalWorker(WorkerHandle):
     """The worker inside the relay process."""
 
+    queue: LocalQueue
+
     def __init__(self, handle_events: HandleEvents) -> None:
         descriptor_socket, worker_socket = create_descriptor_sockets()
         self._worker = Worker(worker_socket, None, lambda events: handle_events(self, events))
-        super().__init__(os.getpid(), _LocalQueue(self._worker), descriptor_socket, 0)
+        super().__init__(os.getpid(), LocalQueue(self._worker), descriptor_socket, 0)
 
     def close(self) -> None:
         self.queue.flush_commands()

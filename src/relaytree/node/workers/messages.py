@@ -61,11 +61,18 @@ class StartStream(_Message):
     cached_output: list[RecordReference | tuple[bytes]]
 
 
-class WriteFrame(_Message):
-    """All of the streams have the same format."""
+class SetGroup(_Message):
+    """The stream gets the records of this group from now on, or of none."""
 
-    connection_ids: list[int]
-    record: RecordReference
+    connection_id: int
+    group_id: int | None
+
+
+class WriteRecords(_Message):
+    """For each frame: its group, and the offset and the size of its record in `memory`, or else in the `FrameStore`."""
+
+    records: list[int]
+    memory: memoryview | None = None
 
 
 class WriteToStream(_Message):
@@ -118,7 +125,8 @@ class Report(_Message):
 
 
 Command = (
-    WriteFrame
+    WriteRecords
+    | SetGroup
     | WriteToStream
     | Write
     | StartStream

@@ -7,16 +7,18 @@ A stream that waits for its turn accumulates frames, so the number of system cal
 import asyncio
 import bisect
 import math
+import struct
 import time
 from collections import deque
-from collections.abc import Callable, Iterator, Sequence
+from collections.abc import Callable, Iterator, Mapping, Sequence
 
 from relaytree.model.delay_histogram import DELAY_BUCKET_BOUNDS_MS, DELAY_BUCKET_COUNT
-from relaytree.model.records import RECORD_HEADER
 from relaytree.model.refusal import Refusal
+from relaytree.node.stamps import remove_stamp
 from relaytree.node.timing import GAP_TIMEOUT_S, HEARTBEAT_INTERVAL_S, RECOVERY_BOUND_S
 from relaytree.node.workers.connection import MAX_SEGMENT_BYTES, Chunk, Connection, Segment, split_segments
-from relaytree.node.workers.messages import Report, StreamFormat
+from relaytree.node.workers.messages import CommandBatch, Report
+from relaytree.node.workers.stream_groups import FormatGroup
 
 MAX_BATCHING_S = 0.07
 LOAD_SMOOTHING_WEIGHT = 0.15  # Of each report.
@@ -32,11 +34,18 @@ _MAX_DIRECT_DELAY_S = 3 * _SLICE_DURATION_S
 _MAX_WAITING_START_COUNT = 2  # With more, no request is read: the live frames of admitted viewers wait behind them.
 _LIVE_TO_BACKGROUND_RATIO = 7  # Of the time, while live output is due.
 _MAX_PAUSE_S = GAP_TIMEOUT_S
+_unpack_kind_and_time = struct.Struct("!B13xQ").unpack_from  # Of `RECORD_HEADER`.
 _DELAY_BUCKET_BOUNDS_S = [bound_ms / 1000 for bound_ms in DELAY_BUCKET_BOUNDS_MS]
 
 
 def encode_body(parts: list[bytes], is_chunked: bool) -> list[Segment]:
     return split_segments(b"".join((b"%x\r\n" % sum(map(len, parts)), *parts, b"\r\n") if is_chunked else parts))
+
+
+def _release_streams(group: FormatGroup) -> Iterator[Connection]:
+    """Frames that arrive until the first write are part of it."""
+    group.is_held = False
+    yield from list(group.streams)
 
 
 class OutputScheduler:
@@ -61,31 +70,39 @@ class OutputScheduler:
         self._min_lag_s = math.inf
         self._sent_bytes, self._delay_sum_s, self._delay_frame_counts = 0, 0.0, [0] * DELAY_BUCKET_COUNT
 
-    def add_chunk(self, streams: list[Connection], stream_format: StreamFormat, chunk: Chunk, time_s: float) -> None:
-        """Queue `chunk`, which was sent to the worker at `time_s`, for `streams`. Call `run_slice` afterwards."""
-        idle_streams = [stream for stream in streams if not stream.chunks]
-        for stream in streams:
-            stream.chunks.append(chunk)
-        # Only whole frame intervals add frames to a write.
-        hold_s = self._batching_s - self._batching_s % stream_format.frame_interval_s
-        if hold_s and time.time() + hold_s + _BATCHING_MARGIN_S < chunk.origin_time_s + stream_format.delay_bound_s:
-            if idle_streams:
-                self._held_groups.append((time_s + hold_s + _FRAME_JITTER_S, iter(idle_streams)))
-        else:
-            self._due_groups.append((time_s, iter(streams)))
+    def add_records(
+        self, groups: Mapping[int, list[FormatGroup]], memory: memoryview, records: list[int], batch: CommandBatch
+    ) -> None:
+        """Take the fields of `WriteRecords`. Call `run_slice` afterwards.
 
-    def write_if_idle(self, stream: Connection, record: memoryview, arrival_time_s: float) -> bool:
-        """Write a live frame that no other stream shares, without a copy. Return False if it must be queued."""
-        stream_format = stream.format
-        if stream_format is None or stream.is_blocked or stream.chunks or self._batching_s or self._due_groups:
-            return False
-        if self._observe_time() > arrival_time_s + _MAX_DIRECT_DELAY_S or arrival_time_s < self._stale_time_s:
-            return False
-        if data := record[stream_format.record_offset :]:
-            stream.send_buffers((b"%x\r\n" % len(data), data, b"\r\n") if stream_format.is_chunked else (data,))
-            self._sent_bytes += len(data)
-            self._record_delay(time.time() - RECORD_HEADER.unpack_from(record)[4] / 1e6, 1)
-        return True
+        An idle worker writes a frame that no other stream shares at once, without a copy.
+        """
+        now_s, get_time_s, fields = self._observe_time(), time.monotonic, iter(records)
+        is_idle = not (self._batching_s or self._due_groups) and batch.time_s >= self._stale_time_s
+        end_time_s, wall_offset_s = batch.time_s + _MAX_DIRECT_DELAY_S if is_idle else 0.0, time.time() - now_s
+        for group_id, offset, size in zip(fields, fields, fields, strict=True):
+            if group_id not in groups:
+                continue
+            kind, origin_time_us = _unpack_kind_and_time(memory, offset)
+            record = (
+                memoryview(remove_stamp(memory[offset : offset + size])) if kind else memory[offset : offset + size]
+            )
+            for group in groups[group_id]:
+                stream_format, stream = group.format, group.only_stream
+                data = record[stream_format.record_offset :] if stream_format.record_offset else record
+                if not (size := len(data)):  # An empty HTTP chunk would end the response.
+                    continue
+                if stream is None or stream.is_blocked or stream.chunks or (now_s := get_time_s()) > end_time_s:
+                    self._add_chunk(group, Chunk(data.tobytes(), batch.time_s, origin_time_us / 1e6), batch.send_time_s)
+                    continue
+                stream.send_body(data, stream_format.is_chunked)
+                self._sent_bytes += size
+                self._record_delay(now_s + wall_offset_s - origin_time_us / 1e6, 1)
+
+    def add_stream(self, stream: Connection) -> None:
+        """Write the chunks of `stream` without holding them. Call `run_slice` afterwards."""
+        if stream.chunks:
+            self._due_groups.append((time.monotonic(), iter((stream,))))
 
     def record_work(self, live_duration_s: float, background_duration_s: float) -> None:
         """Account for the time that commands took."""
@@ -162,6 +179,17 @@ class OutputScheduler:
         self._sent_bytes, self._delay_sum_s, self._delay_frame_counts = 0, 0.0, [0] * DELAY_BUCKET_COUNT
         self._background_duration_s = 0.0
         return report
+
+    def _add_chunk(self, group: FormatGroup, chunk: Chunk, time_s: float) -> None:
+        """Queue `chunk`, which was sent to the worker at `time_s`."""
+        group.append_chunk(chunk)
+        # Only whole frame intervals add frames to a write.
+        hold_s = self._batching_s - self._batching_s % group.format.frame_interval_s
+        if not hold_s or time.time() + hold_s + _BATCHING_MARGIN_S >= chunk.origin_time_s + group.format.delay_bound_s:
+            self._due_groups.append((time_s, iter(list(group.streams))))
+        elif not group.is_held:
+            group.is_held = True
+            self._held_groups.append((time_s + hold_s + _FRAME_JITTER_S, _release_streams(group)))
 
     def _run_background_steps(self, start_time_s: float, end_time_s: float) -> None:
         starting_streams, readable_connections = self._starting_streams, self._readable_connections

@@ -18,6 +18,7 @@ from relaytree.node.io.connections import TCP_NOTSENT_LOWAT
 from relaytree.node.io.frame_store import FrameStore
 from relaytree.node.io.message_pipe import encode_message
 from relaytree.node.workers import hls_messages, messages
+from relaytree.node.workers.frame_router import FrameRouter
 from relaytree.node.workers.handle import LocalWorker, ProcessQueue, WorkerHandle, WorkerProcess, WorkerTransport
 from relaytree.node.workers.load import MAX_BUSY_SHARE, MIN_CAPACITY
 from relaytree.node.workers.output import LOAD_SMOOTHING_WEIGHT
@@ -55,6 +56,7 @@ class WorkerPool:
         self.max_process_count = max_process_count
         self.handle_reports: Callable[[], None] = lambda: None
         self.local_worker = LocalWorker(self._handle_events)
+        self.router = FrameRouter(self.local_worker.queue)
         self.processes: list[WorkerProcess] = []
         self.failure_count = self.sent_bytes = 0
         self.delay_frame_counts, self.delay_sum_s = [0] * DELAY_BUCKET_COUNT, 0.0

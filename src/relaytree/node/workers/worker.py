@@ -12,6 +12,7 @@ from typing import TYPE_CHECKING
 
 from relaytree.model.records import RECORD_HEADER
 from relaytree.model.refusal import Refusal
+from relaytree.node.stamps import remove_stamp
 from relaytree.node.timing import MAX_LAG_S
 from relaytree.node.workers import messages
 from relaytree.node.workers.connection import Chunk, Connection, split_segments
@@ -20,6 +21,7 @@ from relaytree.node.workers.hls_messages import HlsCommand
 from relaytree.node.workers.messages import Command, CommandBatch, Event, RecordReference
 from relaytree.node.workers.output import OutputScheduler, encode_body
 from relaytree.node.workers.slow_viewers import list_slow_streams
+from relaytree.node.workers.stream_groups import StreamGroups
 
 if TYPE_CHECKING:
     from relaytree.node.io.tls.session import TlsSession
@@ -27,6 +29,7 @@ if TYPE_CHECKING:
 # Keeps a stalled viewer's backlog in the process, where it is measured and shared, instead of in the kernel.
 MAX_UNSENT_KERNEL_BYTES = 128 << 10
 _SAMPLED_SOCKET_COUNT = 16  # Per report.
+_MAX_SMALL_STREAM_COUNT = 16
 MIN_SAMPLED_STREAM_COUNT = 32  # Fewer streams say little about the edge's own network.
 
 
@@ -45,6 +48,7 @@ class Worker:
         self._hls = HlsCache(self._frame_memory, self._add_event, self._pass_on_input, self._scheduler.record_responses)
         self._connections: dict[int, Connection] = {}
         self._streams: dict[int, Connection] = {}
+        self._groups = StreamGroups()
         self._events: list[Event] = []
         self._create_session: Callable[[], TlsSession | None] = lambda: None
         # The cached frames of recent starts, with their references, by the reference's identity and the format.
@@ -52,24 +56,20 @@ class Worker:
 
     def apply_commands(self, batch: CommandBatch) -> None:
         start_time_s, other_duration_s = time.monotonic(), 0.0
-        get_stream, scheduler = self._streams.get, self._scheduler
+        scheduler = self._scheduler
         for command in batch.commands:
-            if type(command) is messages.WriteFrame:
-                connection_ids, record = command.connection_ids, command.record
-                stream = get_stream(connection_ids[0]) if len(connection_ids) == 1 else None
-                if stream and type(record) is memoryview and scheduler.write_if_idle(stream, record, batch.time_s):
-                    continue
-                streams = list(filter(None, map(get_stream, connection_ids)))
-                if streams and (stream_format := streams[0].format) is not None:
-                    chunk = self._copy_record(record, stream_format.record_offset, batch.time_s)
-                    if chunk.data:  # An empty HTTP chunk would end the response.
-                        scheduler.add_chunk(streams, stream_format, chunk, batch.send_time_s)
+            if type(command) is messages.WriteRecords:
+                scheduler.add_records(self._groups.groups, command.memory or self._frame_memory, command.records, batch)
             else:
                 other_duration_s -= time.monotonic()
                 self._apply_command(command, batch.time_s)
                 other_duration_s += time.monotonic()
         scheduler.record_work(time.monotonic() - start_time_s - other_duration_s, other_duration_s)
         scheduler.run_slice()
+
+    def is_small(self) -> bool:
+        """Return whether a frame for every stream would take a negligible time."""
+        return len(self._streams) <= _MAX_SMALL_STREAM_COUNT
 
     def close(self) -> None:
         for connection in list(self._connections.values()):
@@ -89,7 +89,7 @@ class Worker:
         self._add_event(messages.Closed(connection.id))
 
     def _apply_command(self, command: Command, time_s: float) -> None:
-        assert not isinstance(command, messages.WriteFrame)
+        assert not isinstance(command, messages.WriteRecords)
         if isinstance(command, HlsCommand):
             self._hls.apply_command(command)
         elif isinstance(command, messages.RequestReport):
@@ -107,10 +107,15 @@ class Worker:
         elif isinstance(command, messages.Write):
             connection.send_segments(split_segments(command.data))
         elif isinstance(command, messages.WriteToStream):
-            if connection.id in self._streams and connection.format is not None:
-                self._scheduler.add_chunk(
-                    [connection], connection.format, Chunk(command.data, time_s), time.monotonic()
-                )
+            if connection.id in self._streams:
+                connection.chunks.append(Chunk(command.data, time_s))
+                self._scheduler.add_stream(connection)
+        elif isinstance(command, messages.SetGroup):
+            self._groups.remove_stream(connection)
+            if command.group_id is None:
+                self._scheduler.add_stream(connection)  # Its group may have held its last chunks.
+            elif connection.id in self._streams and connection.format is not None:
+                self._groups.add_stream(connection, connection.format, command.group_id)
         elif isinstance(command, messages.StartStream):
             self._start_stream(connection, command, time_s)
         elif isinstance(command, messages.EndStream):
@@ -140,8 +145,7 @@ class Worker:
                 continue
             key = item if isinstance(item, int) else id(item), record_offset, command.format.is_chunked
             if (entry := self._cached_chunks.get(key)) is None:
-                entry = self._cached_chunks[key] = self._copy_record(item, record_offset, time_s), item
-                entry[0].origin_time_s = 0.0
+                entry = self._cached_chunks[key] = Chunk(self._copy_record(item, record_offset), time_s), item
             if entry[0].data:
                 stream.chunks.append(entry[0])
         self._streams[stream.id], stream.format, stream.is_starting = stream, command.format, True
@@ -149,11 +153,10 @@ class Worker:
             stream.is_blocked = True  # Live output skips the stream until its turn.
             self._scheduler.add_writable(stream)
 
-    def _copy_record(self, reference: RecordReference, record_offset: int, time_s: float) -> Chunk:
+    def _copy_record(self, reference: RecordReference, record_offset: int) -> bytes:
         memory, offset = (self._frame_memory, reference) if isinstance(reference, int) else (reference, 0)
-        _, _, size_bytes, _, origin_time_us = RECORD_HEADER.unpack_from(memory, offset)
-        data = memory[offset + record_offset : offset + RECORD_HEADER.size + size_bytes].tobytes()
-        return Chunk(data, time_s, origin_time_us / 1e6)
+        record = memory[offset : offset + RECORD_HEADER.size + RECORD_HEADER.unpack_from(memory, offset)[2]]
+        return bytes((remove_stamp(record) if record[0] else record)[record_offset:])
 
     def _send_report(self, number: int) -> None:
         streams = list(self._streams.values())
@@ -188,6 +191,7 @@ class Worker:
 
     def _stop_stream(self, stream: Connection) -> None:
         self._streams.pop(stream.id, None)
+        self._groups.remove_stream(stream)
         stream.chunks.clear()
 
     def _add_event(self, event: Event) -> None:

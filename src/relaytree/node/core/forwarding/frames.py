@@ -64,10 +64,10 @@ def _append_to_lists(node: NodeState, data: Buffer, offsets: Sequence[int]) -> N
                 queue.append(frame)
 
 
-def deliver_frames(node: NodeState, data: Buffer, offsets: Sequence[int]) -> None:
+def deliver_frames(node: NodeState, data: Buffer, offsets: "array[int]") -> None:
     """Give the steady frames at `offsets` to their channels' viewers."""
     channels = node.channels
-    for offset in offsets:
+    for offset in node.filter_frames(data, offsets):
         _, index, _, _, length, sequence = _unpack_header(data, offset)
         if (listener := channels[index].viewers.listener) is not None:
             listener.handle_frame(sequence, data[offset : offset + FRAME_HEADER_SIZE + length])

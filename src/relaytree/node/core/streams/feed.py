@@ -3,6 +3,7 @@
 This module does no I/O: time comes from a `Clock`, and output goes to `Sink`s. A viewer is *waiting* until `admission`
 starts or refuses it, and then *streaming*. Its cohort is *behind* while it lacks a frame known to exist.
 The age of each frame gives the events of `delivery`, which decides the output, and the deadlines of `progress`.
+In `steady_feeds`, frames bypass the feed. So call `_leave_steady_state` before using a cohort or the newest frame.
 """
 
 import math
@@ -16,6 +17,7 @@ from relaytree.node.core.streams.delivery import ENDED, TIMELY, Delivery, Event
 from relaytree.node.core.streams.ordering import Gap, ReorderBuffer
 from relaytree.node.core.streams.progress import MAX_PATH_DELAY_S, PathProgress
 from relaytree.node.core.streams.rate_meter import RateMeter
+from relaytree.node.core.streams.steady_feeds import SteadyFeeds, SteadyRow
 from relaytree.node.core.streams.viewer import Clock, Cohort, SinkGroup, Viewer
 from relaytree.node.interface import Buffer, DataPlane
 from relaytree.node.origin_clocks import OriginClocks
@@ -46,9 +48,15 @@ class ChannelFeed:
     """The `ChannelListener` of `channel`, which it watches while it has viewers or expects a retry."""
 
     def __init__(
-        self, channel: int, data_plane: DataPlane, clock: Clock, group_type: type[SinkGroup] = SinkGroup
+        self,
+        channel: int,
+        data_plane: DataPlane,
+        clock: Clock,
+        create_group: Callable[[], SinkGroup] = SinkGroup,
+        steady_feeds: SteadyFeeds | None = None,
     ) -> None:
-        self._channel, self._data_plane, self._clock, self._group_type = channel, data_plane, clock, group_type
+        self._channel, self._data_plane, self._clock, self._create_group = channel, data_plane, clock, create_group
+        self._steady_feeds, self._is_steady = steady_feeds, False
         self._waiting: dict[Viewer, None] = {}
         self._streaming: dict[Viewer, Cohort] = {}
         self._cohorts: list[Cohort] = []  # One, unless viewers started while it was behind.
@@ -80,6 +88,7 @@ class ChannelFeed:
         return self._admission.has_publisher is False
 
     def add_viewer(self, viewer: Viewer, request_time_s: float | None = None) -> None:
+        self._leave_steady_state()
         now_s = self._clock.get_time_s()
         viewer.request_time_s = now_s if request_time_s is None else request_time_s
         viewer.arrival_time_s = now_s
@@ -87,6 +96,7 @@ class ChannelFeed:
             self._is_watched, self.rate_meter = True, RateMeter()
             self._data_plane.watch_channel(self._channel, self)
             self._clocks, self._progress = self._data_plane.get_origin_clocks(self._channel), PathProgress()
+            self._clocks.handle_change = self._leave_steady_state
             self._admission = Admission(self._channel, self._data_plane, self._progress)
             self._update_limits()
         elif (refusal := self._find_lateness_refusal(viewer, now_s)) is not None:
@@ -99,6 +109,7 @@ class ChannelFeed:
 
     def remove_viewer(self, viewer: Viewer) -> None:
         """Forget `viewer`, if it is still present."""
+        self._leave_steady_state()
         if viewer in self._waiting or viewer in self._streaming:
             self._waiting.pop(viewer, None)
             if (cohort := self._streaming.pop(viewer, None)) is not None:
@@ -120,6 +131,7 @@ class ChannelFeed:
         viewer.viewer_count = viewer_count
 
     def handle_grant(self, live_sequence: int) -> None:
+        self._leave_steady_state()
         now_s = self._clock.get_time_s()
         # A grant is not progress: the parent may be cut off from the origin too.
         if self._streaming:
@@ -129,6 +141,7 @@ class ChannelFeed:
         self._admit_viewers(self._waiting, now_s)
 
     def handle_frame(self, sequence: int, frame: Buffer) -> None:
+        self._leave_steady_state()
         now_s, progress = self._clock.get_time_s(), self._progress
         if now_s >= progress.silence_deadline_s:
             progress.record_fault(now_s)
@@ -161,8 +174,11 @@ class ChannelFeed:
                 self._write_output(cohort, now_s, previous_send_time_s)
         if self._waiting and (is_newest or self._completes_replay(sequence)):
             self._admit_viewers(self._waiting, now_s, live_sequence=sequence if is_newest else None)
+        elif is_timely and self._steady_feeds is not None:
+            self._enter_steady_state(self._steady_feeds, sequence + 1)
 
     def handle_keepalive(self, last_sequence: int, has_publisher: bool, send_time_s: float) -> None:
+        self._leave_steady_state()
         now_s, previous_send_time_s = self._clock.get_time_s(), self._progress.live_time_s
         if not self._check_stall(now_s):
             return
@@ -188,6 +204,7 @@ class ChannelFeed:
                 cohort.group.write_keepalive()
 
     def set_pacing_wait(self, wait_ms: int) -> None:
+        self._leave_steady_state()
         self._pacing_wait_s = wait_ms / 1000
 
     def handle_overdue_failover(self) -> None:
@@ -202,6 +219,7 @@ class ChannelFeed:
         self._admission.upstream_refusal, self._admission.grant_time_s = refusal, math.inf
 
     def handle_slowdown_deadline(self, refusal: Refusal | None, is_gap_due: bool) -> None:
+        self._leave_steady_state()
         now_s, max_age_s = self._clock.get_time_s(), sum(self._get_limits_s()) + CHECK_INTERVAL_S
         if refusal is not None and now_s > self._progress.timely_time_s + max(max_age_s, _MIN_STALE_AGE_S):
             for viewer in list(self._streaming):
@@ -217,17 +235,44 @@ class ChannelFeed:
         for viewer in list(self._streaming):
             self._close_viewer(viewer, refusal)
 
+    def _enter_steady_state(self, steady_feeds: SteadyFeeds, next_sequence: int) -> None:
+        """The newest frame was timely."""
+        if len(self._cohorts) != 1 or self._pacing_wait_s or (group_id := self._cohorts[0].group.get_id()) is None:
+            return
+        cohort, progress = self._cohorts[0], self._progress
+        is_next = cohort.buffer.next_sequence == next_sequence and cohort.gap_deadline_s == math.inf
+        offset_us = self._clocks.get_final_offset_us(next_sequence)
+        if is_next and cohort.delivery.state is TIMELY and offset_us is not None:
+            position = next_sequence, progress.arrival_time_s, self._ingest_time_s, 0
+            limits = offset_us, self._delay_bound_s, progress.max_silence_s
+            steady_feeds.add_row(
+                self._channel, SteadyRow(*position, group_id, *limits, *self.rate_meter.get_window_us())
+            )
+            self._is_steady = True
+
+    def _leave_steady_state(self) -> None:
+        if not self._is_steady or self._steady_feeds is None:
+            return
+        self._is_steady, row = False, self._steady_feeds.take_row(self._channel)
+        if row.size_bytes:
+            self.rate_meter.size_bytes += row.size_bytes
+            self._progress.record_steady_arrivals(row.ingest_time_s, row.arrival_time_s)
+            self._live_sequence = self._admission.last_sequence = row.next_sequence - 1
+            self._cohorts[0].buffer.next_sequence, self._ingest_time_s = row.next_sequence, row.ingest_time_s
+
     def _get_limits_s(self) -> tuple[float, float]:
         """Return the channel's delay bound, and the interval between its frames or keepalives."""
         definition = self._data_plane.plan.directory.channels[self._channel]
         return definition.delay_bound_ms / 1000, min(1 / definition.fps, KEEPALIVE_INTERVAL_S)
 
     def _update_limits(self) -> None:
+        self._leave_steady_state()
         if self._is_watched:
             self._delay_bound_s, arrival_interval_s = self._get_limits_s()
             self._progress.set_limits(self._delay_bound_s, arrival_interval_s)
 
     def _handle_timer(self) -> None:
+        self._leave_steady_state()
         self._timer_deadline_s, self._cancel_timer = math.inf, None
         now_s, progress = self._clock.get_time_s(), self._progress
         is_over_bound = bool(self._streaming) and progress.live_time_s > progress.timely_time_s
@@ -364,7 +409,7 @@ class ChannelFeed:
             is_next = cohort.buffer.next_sequence == next_sequence and cohort.gap_deadline_s == math.inf
             if is_next and cohort.delivery.state is not ENDED:
                 return cohort
-        self._cohorts.append(Cohort(ReorderBuffer(next_sequence), self._group_type()))
+        self._cohorts.append(Cohort(ReorderBuffer(next_sequence), self._create_group()))
         return self._cohorts[-1]
 
     def _write_output(

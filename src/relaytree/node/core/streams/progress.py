@@ -34,12 +34,12 @@ class PathProgress:
     __slots__ = (
         "_delay_bound_s",
         "_fault_end_s",
-        "_max_silence_s",
         "_outage_end_s",
         "_outage_start_s",
         "arrival_time_s",
         "delay_s",
         "live_time_s",
+        "max_silence_s",
         "silence_deadline_s",
         "timely_time_s",
     )
@@ -47,12 +47,12 @@ class PathProgress:
     def __init__(self) -> None:
         self.live_time_s = self.timely_time_s = -math.inf
         self._fault_end_s = self._outage_start_s = self._outage_end_s = -math.inf
-        self.arrival_time_s = self._max_silence_s = self.silence_deadline_s = math.inf
+        self.arrival_time_s = self.max_silence_s = self.silence_deadline_s = math.inf
         self._delay_bound_s = 0.0
         self.delay_s = 0.0  # From the send time of the newest data to its arrival.
 
     def set_limits(self, delay_bound_s: float, arrival_interval_s: float) -> None:
-        self._delay_bound_s, self._max_silence_s = delay_bound_s, arrival_interval_s + _OUTAGE_SILENCE_S
+        self._delay_bound_s, self.max_silence_s = delay_bound_s, arrival_interval_s + _OUTAGE_SILENCE_S
 
     def is_fresh(self, now_s: float) -> bool:
         return now_s - self.live_time_s < PARENT_TIMEOUT_S
@@ -61,7 +61,7 @@ class PathProgress:
         """Account for the newest frame or keepalive. Unless `is_contiguous`, frames before it are missing."""
         delay_s, silence_s, bound_s = now_s - send_time_s, now_s - self.arrival_time_s, self._delay_bound_s
         # A pause of the publisher is no outage: it adds no delay, and a long one has keepalives.
-        if silence_s > self._max_silence_s and (
+        if silence_s > self.max_silence_s and (
             not is_contiguous or max(delay_s - self.delay_s, silence_s - KEEPALIVE_INTERVAL_S) > _OUTAGE_SILENCE_S
         ):
             self._record_outage(silence_s, now_s)
@@ -72,11 +72,16 @@ class PathProgress:
             self.live_time_s = self.timely_time_s = send_time_s
             self.silence_deadline_s = math.inf
         elif now_s >= self._fault_end_s and delay_s < max(bound_s, MAX_PATH_DELAY_S) + _MIN_FAULT_LATENESS_S:
-            self.live_time_s, self.silence_deadline_s = send_time_s, now_s + self._max_silence_s
+            self.live_time_s, self.silence_deadline_s = send_time_s, now_s + self.max_silence_s
+
+    def record_steady_arrivals(self, send_time_s: float, now_s: float) -> None:
+        """Account for contiguous, timely frames at intervals up to `max_silence_s`. Only the last one has an effect."""
+        self.arrival_time_s = now_s
+        self.record_arrival(send_time_s, now_s, is_contiguous=True)
 
     def record_replay(self, now_s: float) -> None:
         """Account for a missed frame that precedes the first live one after a repair."""
-        if (silence_s := now_s - self.arrival_time_s) > self._max_silence_s:
+        if (silence_s := now_s - self.arrival_time_s) > self.max_silence_s:
             self._record_outage(silence_s, now_s)
 
     def record_fault(self, now_s: float) -> None:

@@ -41,6 +41,10 @@ class SinkGroup:
     def __init__(self) -> None:
         self.sinks: dict[Sink, None] = {}
 
+    def get_id(self) -> int | None:
+        """Return an id if `steady_feeds.WriteRecords` can replace `write_frame` until another method is called."""
+        return None
+
     def add_sink(self, sink: Sink) -> None:
         self.sinks[sink] = None
 

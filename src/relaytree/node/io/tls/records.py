@@ -1,8 +1,8 @@
 """The record protection of an established TLS 1.3 session (RFC 8446, section 5; sans-I/O)."""
 
 import struct
-from collections.abc import Sequence
 
+import msgspec
 from cryptography.exceptions import InvalidTag
 from cryptography.hazmat.primitives import hashes
 from cryptography.hazmat.primitives.ciphers.aead import AESGCM, ChaCha20Poly1305
@@ -17,19 +17,51 @@ CIPHER_SUITES: dict[str, tuple[type[AESGCM] | type[ChaCha20Poly1305], int, hashe
 MAX_RECORDS_PER_KEY = 1 << 23  # Section 5.5 allows 2^24.5 with AES-GCM.
 HEADER = struct.Struct("!3sH")
 MAX_PLAINTEXT_BYTES = 1 << 14
+MAX_SPLIT_BYTES = 12 * MAX_PLAINTEXT_BYTES
 _TAG_SIZE_BYTES = 16
 _MAX_CIPHERTEXT_BYTES = MAX_PLAINTEXT_BYTES + 1 + _TAG_SIZE_BYTES
 _NONCE_SIZE_BYTES = 12
 _HEADER_PREFIX = b"\x17\x03\x03"
 # An inner plaintext ends with its content type.
 _ALERT, _HANDSHAKE, _APPLICATION_DATA = 21, 22, 23
-_APPLICATION_DATA_SUFFIX = bytes([_APPLICATION_DATA])
-_KEY_UPDATE = bytes([24, 0, 0, 1, 0, _HANDSHAKE])  # With update_not_requested.
-_CLOSE_NOTIFY = bytes([1, 0, _ALERT])
+_KEY_UPDATE = bytes([24, 0, 0, 1, 0])  # With update_not_requested.
+_CLOSE_NOTIFY = bytes([1, 0])
 _NEW_SESSION_TICKET = 4
 
-PlainRecord = tuple[bytes, bytes]  # The header and the inner plaintext.
 KeyState = tuple[str, bytes, int]  # The arguments of a `RecordSealer` or `RecordOpener`.
+
+
+class PlainRecords(msgspec.Struct, gc=False):
+    """Records that are the same for every session, until a `RecordSealer` fills `buffers`.
+
+    All sessions of the process encrypt into the same memory, which therefore stays in the CPU's cache.
+    """
+
+    parts: list[tuple[bytes, bytes, memoryview]]  # The inner plaintext, the header and the memory of the ciphertext.
+    buffers: tuple[bytes | memoryview, ...]
+    size_bytes: int  # Of `buffers`.
+
+
+_FULL_HEADER = HEADER.pack(_HEADER_PREFIX, _MAX_CIPHERTEXT_BYTES)
+_FULL_RECORD_BYTES = HEADER.size + _MAX_CIPHERTEXT_BYTES
+_full_records = memoryview(
+    bytearray(_FULL_HEADER.ljust(_FULL_RECORD_BYTES, b"\0") * (MAX_SPLIT_BYTES // MAX_PLAINTEXT_BYTES))
+)
+_last_ciphertext = memoryview(bytearray(_MAX_CIPHERTEXT_BYTES))
+
+
+def split_records(data: bytes, content_type: int = _APPLICATION_DATA) -> PlainRecords:
+    """Requires that `data` has at most `MAX_SPLIT_BYTES`."""
+    view, suffix, parts, start, end = memoryview(data), bytes((content_type,)), [], 0, 0
+    while len(data) - start > MAX_PLAINTEXT_BYTES:
+        ciphertext = _full_records[end + HEADER.size : end + _FULL_RECORD_BYTES]
+        parts.append((b"".join((view[start : start + MAX_PLAINTEXT_BYTES], suffix)), _FULL_HEADER, ciphertext))
+        start, end = start + MAX_PLAINTEXT_BYTES, end + _FULL_RECORD_BYTES
+    size = len(data) - start + 1 + _TAG_SIZE_BYTES
+    header, ciphertext = HEADER.pack(_HEADER_PREFIX, size), _last_ciphertext[:size]
+    parts.append((b"".join((view[start:], suffix)), header, ciphertext))
+    buffers = (_full_records[:end], header, ciphertext) if end else (header, ciphertext)
+    return PlainRecords(parts, buffers, end + HEADER.size + size)
 
 
 class _TrafficKey:
@@ -61,39 +93,40 @@ class _TrafficKey:
 
 class RecordSealer(_TrafficKey):
     __slots__ = ("is_key_update_due",)
+    split_records = staticmethod(split_records)  # For callers that import this module only for TLS.
 
     def __init__(self, cipher_suite: str, secret: bytes, sequence: int) -> None:
         super().__init__(cipher_suite, secret, sequence)
-        self.is_key_update_due = False  # Set it to answer the peer's KeyUpdate (section 4.6.3).
+        self.is_key_update_due = False  # Also set it to answer the peer's KeyUpdate (section 4.6.3).
 
-    @staticmethod
-    def split_records(data: bytes) -> list[PlainRecord]:
-        """The result is the same for every session."""
-        view = memoryview(data)
-        return [
-            _create_record(b"".join((view[offset : offset + MAX_PLAINTEXT_BYTES], _APPLICATION_DATA_SUFFIX)))
-            for offset in range(0, len(data), MAX_PLAINTEXT_BYTES)
-        ]
-
-    def seal_records(self, records: Sequence[PlainRecord]) -> list[bytes]:
-        """Return buffers, all of which must be sent."""
-        buffers: list[bytes] = []
-        if self.is_key_update_due or self._sequence >= MAX_RECORDS_PER_KEY:
-            self._append_records([_create_record(_KEY_UPDATE)], buffers)
-            self._update_key()
-            self.is_key_update_due = False
-        self._append_records(records, buffers)
-        return buffers
-
-    def seal_close_notify(self) -> list[bytes]:
-        return self.seal_records([_create_record(_CLOSE_NOTIFY)])
-
-    def _append_records(self, records: Sequence[PlainRecord], buffers: list[bytes]) -> None:
+    def seal_records(self, records: PlainRecords) -> None:
+        """Fill `records.buffers`, which any sealer's next call overwrites. A due key update must precede this."""
         cipher, vector, sequence = self._cipher, self._initialization_vector, self._sequence
-        self._sequence += len(records)
-        for header, plaintext in records:
-            buffers += header, cipher.encrypt((vector ^ sequence).to_bytes(_NONCE_SIZE_BYTES), plaintext, header)
+        for plaintext, header, ciphertext in records.parts:
+            cipher.encrypt_into((vector ^ sequence).to_bytes(_NONCE_SIZE_BYTES), plaintext, header, ciphertext)
             sequence += 1
+        self._sequence = sequence
+        if sequence >= MAX_RECORDS_PER_KEY:
+            self.is_key_update_due = True
+
+    def seal_key_update(self) -> bytes:
+        output = self._seal_message(_KEY_UPDATE, _HANDSHAKE)
+        self._update_key()
+        self.is_key_update_due = False
+        return output
+
+    def seal_data(self, data: bytes) -> bytes:
+        output = self.seal_key_update() if self.is_key_update_due else b""
+        for start in range(0, len(data), MAX_SPLIT_BYTES):
+            output += self._seal_message(data[start : start + MAX_SPLIT_BYTES], _APPLICATION_DATA)
+        return output
+
+    def seal_close_notify(self) -> bytes:
+        return self._seal_message(_CLOSE_NOTIFY, _ALERT)
+
+    def _seal_message(self, data: bytes, content_type: int) -> bytes:
+        self.seal_records(records := split_records(data, content_type))
+        return b"".join(records.buffers)
 
 
 class RecordOpener(_TrafficKey):
@@ -122,12 +155,8 @@ class RecordOpener(_TrafficKey):
             offset, self._sequence = start + size, self._sequence + 1
             if plaintext[-1] == _APPLICATION_DATA:
                 output_size += len(plaintext) - 1
-            elif plaintext == _KEY_UPDATE:
+            elif plaintext[-1] == _HANDSHAKE and plaintext[:-1] == _KEY_UPDATE:
                 self._update_key()
             elif (plaintext[0], plaintext[-1]) != (_NEW_SESSION_TICKET, _HANDSHAKE):
                 raise ConnectionResetError(f"a TLS record has the content type {plaintext[-1]}")
         return offset, output_size
-
-
-def _create_record(plaintext: bytes) -> PlainRecord:
-    return HEADER.pack(_HEADER_PREFIX, len(plaintext) + _TAG_SIZE_BYTES), plaintext

@@ -82,13 +82,13 @@ class TlsSession:
             output, data = self._encrypt_in_openssl(data[:MAX_PLAINTEXT_BYTES]), data[MAX_PLAINTEXT_BYTES:]
             self.sealer, self._has_tried_takeover = self._create_sealer(), True
         if self.sealer is not None:
-            return b"".join([output, *self.sealer.seal_records(self.sealer.split_records(data))])
+            return output + self.sealer.seal_data(data)
         return output + self._encrypt_in_openssl(data)
 
     def encrypt_final_alert(self) -> bytes:
         """Return close_notify, or the alert that explains a failed handshake."""
         if self.sealer is not None:
-            return b"".join(self.sealer.seal_close_notify())
+            return self.sealer.seal_close_notify()
         with contextlib.suppress(SSL.Error):  # The handshake is incomplete.
             self._connection.shutdown()
         return self._take_output()

@@ -1,0 +1,102 @@
+"""The compiled path for the frames of feeds in which nothing happens (sans-I/O). See journal/viewer-hot-path.md.
+
+A feed is *steady* while its streams form one timely cohort, and no viewer waits. It then states in a `SteadyRow` which
+frames require no decision. Those only advance the row, and are written together. Any other frame or event first makes
+the feed take its row back, and account for the frames in it.
+"""
+
+from array import array
+from collections.abc import Callable, Sequence
+from typing import Any, NamedTuple, get_type_hints
+
+import numpy as np
+
+from relaytree.jit.integers import read_integer
+from relaytree.jit.kernels import compile_kernel
+from relaytree.model.records import KEYFRAME_FLAG, RECORD_HEADER
+from relaytree.node.interface import RECORD_OFFSET, Buffer
+
+# Takes a buffer and, for each frame in it, the `group_id` of its row, and the offset and the size of its record.
+WriteRecords = Callable[[Buffer, "array[int]"], None]
+
+# Offsets in `wire.FRAME_HEADER`.
+_CHANNEL, _INGEST_TIME = 1, RECORD_OFFSET - 8
+_FLAGS, _LENGTH, _SEQUENCE = RECORD_OFFSET + 1, RECORD_OFFSET + 2, RECORD_OFFSET + 6
+_RECORD_HEADER_SIZE = RECORD_HEADER.size
+
+
+class SteadyRow(NamedTuple):
+    next_sequence: int  # 0 unless the feed is steady.
+    arrival_time_s: float  # Of the newest frame, like the next field.
+    ingest_time_s: float
+    size_bytes: int  # Of the frames that the feed has not seen.
+    group_id: int
+    clock_offset_us: int
+    max_age_s: float
+    max_silence_s: float
+    # `RateMeter.get_window_us`
+    window_start_us: int
+    min_window_end_us: int
+    max_window_end_us: int
+
+
+_ROW_DTYPE = np.dtype(list(get_type_hints(SteadyRow).items()))
+_EMPTY_ROW = np.zeros(1, _ROW_DTYPE).item()
+
+
+@compile_kernel(
+    "UniTuple(int64, 2)(uint8[::1], Buffer(uint8, 1, 'C', readonly=True), Buffer(int64, 1, 'C'), float64, "
+    "Buffer(int64, 1, 'C'))"
+)
+def _select_frames(row_bytes: Any, data: Buffer, offsets: Any, now_s: float, records: Any) -> tuple[int, int]:
+    """Put the steady frames into `records`, and move the others to the start of `offsets`. Return both lengths."""
+    rows, end, other_count = row_bytes.view(_ROW_DTYPE), 0, 0
+    for index in range(len(offsets)):
+        offset = offsets[index]
+        channel = read_integer(data, offset + _CHANNEL, 2)
+        if channel < len(rows):
+            row = rows[channel]
+            ingest_time_us = read_integer(data, offset + _INGEST_TIME, 8) + row.clock_offset_us
+            window_end_us = row.min_window_end_us if data[offset + _FLAGS] & KEYFRAME_FLAG else row.max_window_end_us
+            if (
+                0 < row.next_sequence == read_integer(data, offset + _SEQUENCE, 8)
+                and now_s - ingest_time_us / 1e6 <= row.max_age_s
+                and now_s - row.arrival_time_s <= row.max_silence_s
+                and row.window_start_us <= ingest_time_us < window_end_us
+            ):
+                size = _RECORD_HEADER_SIZE + read_integer(data, offset + _LENGTH, 4)
+                row.next_sequence += 1
+                row.size_bytes += RECORD_OFFSET + size
+                row.arrival_time_s, row.ingest_time_s = now_s, ingest_time_us / 1e6
+                records[end], records[end + 1], records[end + 2] = row.group_id, offset + RECORD_OFFSET, size
+                end += 3
+                continue
+        offsets[other_count] = offset
+        other_count += 1
+    return end, other_count
+
+
+class SteadyFeeds:
+    def __init__(self, get_time_s: Callable[[], float], write_records: WriteRecords) -> None:
+        self._get_time_s, self._write_records = get_time_s, write_records
+        self._rows = np.zeros(0, _ROW_DTYPE)  # By channel.
+        self._row_bytes = self._rows.view(np.uint8)
+
+    def add_row(self, channel: int, row: SteadyRow) -> None:
+        if channel >= len(self._rows):
+            self._rows = np.concatenate((self._rows, np.zeros(channel + 1 - len(self._rows), _ROW_DTYPE)))
+            self._row_bytes = self._rows.view(np.uint8)
+        self._rows[channel] = row
+
+    def take_row(self, channel: int) -> SteadyRow:
+        row = SteadyRow(*self._rows.item(channel))
+        self._rows[channel] = _EMPTY_ROW
+        return row
+
+    def write_frames(self, data: Buffer, offsets: "array[int]") -> Sequence[int]:
+        """Implements `interface.FrameFilter`."""
+        records = offsets * 3
+        end, other_count = _select_frames(self._row_bytes, data, offsets, self._get_time_s(), records)
+        if end:
+            self._write_records(data, records[:end])
+        return offsets[:other_count]
