@@ -13,6 +13,7 @@ import os
 import socket
 import subprocess
 import time
+from collections import Counter
 from typing import NamedTuple
 
 import aiohttp
@@ -66,21 +67,21 @@ def publish_pictures(server: Relaytree, resource: str, profile: Profile, picture
             connection.sendall(chunks[(number + index) % len(chunks)])
 
 
-async def verify_stream(session: aiohttp.ClientSession, url: str, clip: bytes, frame_counts: list[int]) -> None:
+async def verify_stream(session: aiohttp.ClientSession, url: str, clip: bytes, record_counts: Counter[int]) -> None:
     """Raise an error unless the payloads, from the first keyframe on, continue `clip` in a loop."""
     parser, offset, looped_clip = RecordParser(), None, 2 * clip
     async with session.get(url, raise_for_status=True) as response:
         async for chunk in response.content.iter_any():
             for record in parser.parse_chunk(chunk):
-                if offset is None and record.is_keyframe:
-                    offset = clip.index(record.payload)
-                if record.kind not in (RecordKind.FRAME, RecordKind.KEEPALIVE):
+                record_counts[record.kind] += 1
+                if record.kind in (RecordKind.GAP, RecordKind.END):
                     raise ValueError(f"a viewer got a record of kind {record.kind}: {record.payload!r}")
-                if offset is not None:
+                if offset is None and record.kind == RecordKind.FRAME and record.is_keyframe:
+                    offset = clip.index(record.payload)
+                if offset is not None and record.kind == RecordKind.FRAME:
                     if not looped_clip.startswith(record.payload, offset):
                         raise ValueError(f"frame {record.sequence} differs from the published bytes")
                     offset = (offset + len(record.payload)) % len(clip)
-                    frame_counts[0] += record.kind == RecordKind.FRAME
     raise ConnectionResetError("a stream has ended")
 
 
@@ -97,18 +98,19 @@ async def measure_origin(harness: Harness, profile: Profile, resource: str, argu
     server = harness.get_server("origin-0", deployment.tokens.publish)
     harness.start_process(publish_pictures, server, resource, profile, pictures)
     await asyncio.sleep(WARM_UP_S)
-    clip, frame_counts = b"".join(picture.payload for picture in pictures), [0]
+    clip, record_counts = b"".join(picture.payload for picture in pictures), Counter()
     connector = aiohttp.TCPConnector(ssl=deployment.ssl_context, limit=0)
     async with aiohttp.ClientSession(connector=connector) as session, asyncio.TaskGroup() as group:
         urls = [
             f"{deployment.get_url('edge')}/v1/channels/c{index}/frames?token={deployment.tokens.view}"
             for index in range(profile.channel_count * profile.is_watched)
         ]
-        tasks = [group.create_task(verify_stream(session, url, clip, frame_counts)) for url in urls]
+        tasks = [group.create_task(verify_stream(session, url, clip, record_counts)) for url in urls]
         await asyncio.sleep(WARM_UP_S * profile.is_watched)
-        start_count, start_time_s, frame_counts[0] = await count_published_frames(), time.monotonic(), 0
+        start_count, start_time_s = await count_published_frames(), time.monotonic()
+        record_counts.clear()
         cores = sum(await measure_cpu(origin, arguments.duration))
-        verified_rate = frame_counts[0] / (time.monotonic() - start_time_s)
+        verified_rate = record_counts[RecordKind.FRAME] / (time.monotonic() - start_time_s)
         published_rate = (await count_published_frames() - start_count) / (time.monotonic() - start_time_s)
         for task in tasks:
             task.cancel()
@@ -116,8 +118,8 @@ async def measure_origin(harness: Harness, profile: Profile, resource: str, argu
     if published_rate < 0.97 * picture_rate:
         return f"failed: {published_rate:.0f} of {picture_rate} pictures/s were published, with {cores:.2f} cores"
     return (
-        f"{cores:.2f} cores, {cores * 1e6 / picture_rate:.0f} us per picture; "
-        f"{picture_rate} pictures/s, {verified_rate:.0f} frames/s verified"
+        f"{cores:.2f} cores, {cores * 1e6 / picture_rate:.0f} us per picture; {picture_rate} pictures/s, "
+        f"{verified_rate:.0f} frames/s verified, {record_counts[RecordKind.LATE]} late records"
     )
 
 
