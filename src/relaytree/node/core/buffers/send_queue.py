@@ -7,7 +7,7 @@ become Python objects unless they must wait. A queue consists of its `messages`,
 from array import array
 from typing import Any
 
-from cffi import FFI
+from _cffi_backend import FFI  # type: ignore[import-untyped]
 
 from relaytree.jit.kernels import compile_function
 from relaytree.node.interface import Buffer
@@ -20,7 +20,7 @@ NO_QUEUE = 0
 NOT_SENT = -1  # Instead of the accepted size of a write that was not attempted.
 _INITIAL_RANGE_COUNT = 64
 
-_ffi = FFI()
+_ffi = FFI()  # As in cffi's compiled modules. `cffi.FFI` would wrap each call in Python, and import a C parser.
 _ADDRESS_TYPE = _ffi.typeof("intptr_t")
 
 
