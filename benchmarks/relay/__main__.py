@@ -58,7 +58,7 @@ async def measure_relay(profile: str, relay: str, build_directory: Path, options
         run = Run(parse_profile(profile), directory, build_directory, *cpus, name.endswith("-tls"), resources)
         async with asyncio.timeout(START_TIMEOUT_S):
             await RELAYS[name](run, *paths)
-        return await generate_load(run, options.duration, options.probe)
+        return await generate_load(run, options.warm_up, options.duration, options.probe)
 
 
 def format_row(profile: str, relay: str, results: list[Result]) -> str:
@@ -80,6 +80,7 @@ def main() -> None:
     parser.add_argument("--probe", action="store_true", help="also time the node's answers to a peer's probes")
     parser.add_argument("--repeats", type=int, default=3)
     parser.add_argument("--duration", type=int, default=4, help="measured seconds of each run")
+    parser.add_argument("--warm-up", type=int, default=5, help="seconds; frames expire after 3")
     options = parser.parse_args()
     structlog.configure(wrapper_class=structlog.make_filtering_bound_logger(logging.WARNING))
     resource.setrlimit(resource.RLIMIT_NOFILE, [resource.getrlimit(resource.RLIMIT_NOFILE)[1]] * 2)

@@ -19,7 +19,6 @@ from connection import Connection
 from profiles import Profile
 
 HOST = "127.0.0.1"
-WARM_UP_S = 5  # Longer than the replay duration, so that the measurement includes eviction.
 START_TIMEOUT_S = 30
 PROBE_INTERVAL_S = 0.02
 PREFAULT_STRIDE = 256 << 10
@@ -133,10 +132,10 @@ def encode_parameters(values: Iterable[float]) -> bytes:
     return "".join(f"{int(value)}\n" for value in values).encode()
 
 
-def _list_parameters(run: Run, duration_s: int) -> list[float]:
+def _list_parameters(run: Run, warm_up_s: int, duration_s: int) -> list[float]:
     channel, publishers = run.profile.create_channel(0), list(dict.fromkeys(run.publishers))
     publisher_cpu, *sink_cpus = run.load_cpus
-    parameters = [publisher_cpu, len(sink_cpus), *sink_cpus, WARM_UP_S, duration_s, run.publisher_protocol]
+    parameters = [publisher_cpu, len(sink_cpus), *sink_cpus, warm_up_s, duration_s, run.publisher_protocol]
     parameters += [channel.frame_size_bytes, channel.keyframe_size_bytes, len(publishers)]
     for publisher in publishers:
         parameters += publisher.list_parameters(publisher.sending_key)
@@ -159,7 +158,7 @@ async def _measure_probes(send_probe: Callable[[], Awaitable[None]], duration_s:
     return 1000 * max_duration_s
 
 
-async def generate_load(run: Run, duration_s: int, is_probed: bool) -> Result:
+async def generate_load(run: Run, warm_up_s: int, duration_s: int, is_probed: bool) -> Result:
     connections = [*run.publishers, *(subscriber.connection for subscriber in run.subscribers)]
     process = await asyncio.create_subprocess_exec(
         run.build_directory / "load_generator",
@@ -168,8 +167,8 @@ async def generate_load(run: Run, duration_s: int, is_probed: bool) -> Result:
         pass_fds={connection.socket.fileno() for connection in connections},
     )
     try:
-        async with asyncio.timeout(WARM_UP_S + duration_s + START_TIMEOUT_S):
-            process.stdin.write(encode_parameters(_list_parameters(run, duration_s)))
+        async with asyncio.timeout(warm_up_s + duration_s + START_TIMEOUT_S):
+            process.stdin.write(encode_parameters(_list_parameters(run, warm_up_s, duration_s)))
             await process.stdout.readline()
             start_times_s = run.read_thread_times_s()
             max_probe_ms = await _measure_probes(run.send_probe, duration_s) if is_probed and run.send_probe else 0.0

@@ -2,6 +2,8 @@
 
 import mmap
 import resource
+from collections import deque
+from concurrent.futures import Future
 
 import pytest
 from hypothesis import given
@@ -159,3 +161,19 @@ def test_table_holds_no_block_of_an_expired_or_released_channel(is_released):
         buffer.table.expire_frames(now_s=REPLAY_DURATION_S)
     receive_data(arena, 2, BLOCK_SIZE)
     assert arena.view.obj is first_block
+
+
+def test_busy_arena_replaces_its_large_blocks_by_ones_with_huge_pages_without_waiting(monkeypatch):
+    futures = []
+    monkeypatch.setattr(receive_arena, "prefault_memory", lambda *_: futures.append(Future()) or futures[-1])
+    monkeypatch.setattr(receive_arena, "MAX_SMALL_BLOCK_COUNT", 1)
+    monkeypatch.setattr(receive_arena, "MIN_PREFAULT_BLOCK_COUNT", 1)
+    arena, frames = ReceiveArena(), deque(maxlen=3)
+    for is_prefaulted in (False, True):
+        for _ in range(30):
+            frames.append(arena.view[:1])
+            arena.take_data(len(arena.view), now_s=0.0)
+            while is_prefaulted and futures:
+                futures.pop().set_result(None)
+        large_blocks = [frame.obj for frame in frames if len(frame.obj) == LARGE_BLOCK_SIZE]
+        assert {block.has_huge_pages for block in large_blocks} == {is_prefaulted}

@@ -4,8 +4,10 @@ A block is overwritten only when no view of it exists and no socket refers to it
 See journal/node-hot-path.md and journal/zero-copy-output.md.
 """
 
+import contextlib
 import mmap
 from collections import deque
+from concurrent.futures import Future
 from typing import Protocol
 
 from relaytree.model.sizing import REPLAY_DURATION_S
@@ -21,6 +23,7 @@ MIN_PREFAULT_BLOCK_COUNT = 8
 MIN_READ_SIZE = 64 << 10  # Above the size of a TLS record.
 # A block that is not reused within this time is surplus, or a slow consumer holds it. Its last view then unmaps it.
 MAX_IDLE_DURATION_S = REPLAY_DURATION_S + 0.5
+_MAX_HUGE_PAGE_TIME_SHARE = 0.1  # Of one thread.
 
 
 class StreamProgress(Protocol):
@@ -30,6 +33,7 @@ class StreamProgress(Protocol):
 class Block(mmap.mmap):
     # Sockets may refer to the pages until each stream is consumed up to this size. A closed stream never is.
     spliced_streams: dict[StreamProgress, int]
+    has_huge_pages = False
 
 
 class ReceiveArena:
@@ -37,6 +41,7 @@ class ReceiveArena:
         self._full_blocks: deque[tuple[float, Block]] = deque()  # With the time at which each was filled.
         self._block = _create_block(BLOCK_SIZE)
         self._spare_block: Block | None = None
+        self._huge_block: tuple[Block, Future[None]] | None = None  # With its prefaulting.
         self.view = memoryview(self._block)
         self.offset = 0  # The free space starts here, and has at least `MIN_READ_SIZE` bytes.
 
@@ -45,7 +50,10 @@ class ReceiveArena:
         self.offset += size
         if self.offset > len(self.view) - MIN_READ_SIZE:
             self._full_blocks.append((now_s, self._block))
-            self._start_block(self._take_reusable_block() or self._take_new_block())
+            block = self._take_reusable_block()
+            if block is not None and len(block) == LARGE_BLOCK_SIZE and not block.has_huge_pages:
+                block = self._take_huge_block() or block
+            self._start_block(block or self._take_new_block())
 
     def release_idle_blocks(self, now_s: float) -> None:
         """One idle block remains. Otherwise a node that fills a block in over 0.5 s would fault in each page anew."""
@@ -56,6 +64,7 @@ class ReceiveArena:
             self._spare_block = None
         if blocks and blocks[-1][0] < idle_time_s and LARGE_BLOCK_SIZE in (len(self._block), len(blocks[-1][1])):
             blocks.clear()
+            self._huge_block = None
             self._start_block(_create_block(BLOCK_SIZE))
 
     def _start_block(self, block: Block) -> None:
@@ -70,6 +79,23 @@ class ReceiveArena:
             )
             prefault_memory(self._spare_block, 0, len(self._spare_block))
         return block
+
+    def _take_huge_block(self) -> Block | None:
+        """Return a large block with huge pages if one is ready. One at a time is prepared, to replace another block.
+
+        The kernel copies into huge pages faster, and splices them with fewer references. But a virtual machine's host
+        can take 8 ms to back one, so a growing arena must not wait for them. See journal/compiled-forwarding.md.
+        """
+        if self._huge_block is None:
+            block = _create_block(LARGE_BLOCK_SIZE)
+            block.has_huge_pages = True
+            with contextlib.suppress(OSError):  # The kernel has none.
+                block.madvise(mmap.MADV_HUGEPAGE)
+            self._huge_block = block, prefault_memory(block, 0, len(block), _MAX_HUGE_PAGE_TIME_SHARE)
+        elif self._huge_block[1].done():
+            (block, _), self._huge_block = self._huge_block, None
+            return block
+        return None
 
     def _take_reusable_block(self) -> Block | None:
         blocks = self._full_blocks
