@@ -11,9 +11,11 @@ from relaytree.controller.frontend import update_builder
 from relaytree.controller.frontend.update_builder import MAX_HISTORY_LENGTH, UpdateBuilder
 from relaytree.model.node_plan import NO_NODE, Link, NodePlan, NodeUpdate, decompress_update
 from relaytree.model.plan import Plan, compute_parents
-from relaytree.model.plan_delta import PlanDelta, compute_delta, compute_snapshot
+from relaytree.model.plan_delta import PlanDelta, TableDelta, compute_delta, compute_snapshot
 from relaytree.model.refusal import describe_refusal
 from relaytree.model.sizing import compute_declared_descriptor
+from tests.support.plan_validation import validate_plan
+from tests.support.planning import EngineDriver, create_channel, create_topology, create_trunk
 from tests.support.plans import create_random_plans
 
 
@@ -61,3 +63,21 @@ def test_node_beyond_the_history_receives_a_snapshot_without_the_directory():
     assert builder.create_update(1, 2) == NodeUpdate(builder.plan.epoch, "", base_epoch=2)
     update = builder.create_update(1, 1)
     assert (update.base_epoch, update.directory, update.site.channels) == (None, None, None)
+
+
+def test_large_network_sends_a_changed_route_at_once_only_to_the_nodes_with_a_changed_branch():
+    topology = create_topology(
+        [update_builder.MAX_BROADCAST_NODE_COUNT], [create_trunk(0, 1)], map(create_channel, range(2))
+    )
+    driver = EngineDriver(topology, [(0, edge) for edge in range(1, len(topology.nodes))])
+    driver.settle()
+    base, builder = driver.plan, UpdateBuilder(compute_snapshot(driver.plan), "")
+    driver.set_viewers([(1, 77)], 1, is_blocked=True)
+    result = driver.run_for(0.1)[0]
+    path = validate_plan(result.plan, [(1, 77)]).paths[1, 77]
+    assert set(result.rerouted_nodes) == set(path)
+    delta = msgspec.structs.replace(
+        compute_delta(base, result.plan), links=TableDelta(), rerouted_nodes=result.rerouted_nodes
+    )
+    assert 1 in delta.sites
+    assert builder.apply_delta(delta, "") == set(path)

@@ -109,6 +109,7 @@ class NodeUpdate(msgspec.Struct, frozen=True, omit_defaults=True, tag=True):
     descriptors: dict[int, Descriptor] = {}
     origin_assignments: dict[int, OriginAssignment] = {}  # By channel. Only a snapshot deletes an entry.
     refusals: dict[int, Refusal | None] = {}  # By channel; None withdraws a refusal.
+    preempted_channels: tuple[int, ...] = ()  # Those of `refusals` that also end running streams.
     origin_start: OriginStart | None = None  # Origins only; omitted if unchanged.
     compressed_site: bytes | None = None  # Replaces a large `site`.
     is_drained: bool = False  # By the operator.
@@ -154,7 +155,7 @@ class NodePlan:
         self.origin_start: OriginStart | None = None
         self.is_drained = self.is_origin_closed = self.is_topology_changing = False
         self._descriptors: dict[int, Descriptor] = {}
-        self._outgrown_channels: set[int] = set()  # Refused because of a new descriptor.
+        self._revoked_channels: set[int] = set()  # Refused because of a new descriptor or a higher priority.
         self._descriptor_epochs: dict[int, int] = {}  # By channel: when its descriptor last rose.
         self._planned_assignments: dict[int, OriginAssignment] = {}
         self._assignments: dict[int, OriginAssignment] = {}  # They differ from those only during a switchover.
@@ -206,7 +207,7 @@ class NodePlan:
                 self.refusals.pop(channel, None)
             else:
                 self.refusals[channel] = refusal
-        self._outgrown_channels &= self.refusals.keys()
+        self._revoked_channels = self._revoked_channels.union(update.preempted_channels) & self.refusals.keys()
         self._descriptors.update(update.descriptors)
         self._apply_assignments(update, former_trees)
         self.origin_start = update.origin_start or self.origin_start
@@ -224,8 +225,8 @@ class NodePlan:
         return channel in self.event_channels and target in self._event_targets.get(channel, (target,))
 
     def is_channel_revoked(self, channel: int) -> bool:
-        """Return whether the node must stop receiving `channel`, which has outgrown its path or the new topology."""
-        return channel in (self.refusals if self.is_topology_changing else self._outgrown_channels)
+        """Return whether the node must stop receiving `channel`, which is preempted or has outgrown its path."""
+        return channel in (self.refusals if self.is_topology_changing else self._revoked_channels)
 
     def get_parents(self, channel: int) -> tuple[int, int]:
         """Return the primary and the backup parent; either may be `NO_NODE`, and they may be equal."""
@@ -302,7 +303,7 @@ class NodePlan:
                 is_new
                 and update.epoch - self._descriptor_epochs.get(channel, -math.inf) <= _MAX_REFUSAL_LAG_EPOCH_COUNT
             ):
-                self._outgrown_channels.add(channel)
+                self._revoked_channels.add(channel)
 
     def _discard_lost_state(self, snapshot: NodeUpdate, directory: Directory, epoch: int) -> None:
         """Prepare for `snapshot`, which does not descend from the adopted `epoch` if the planners have lost that."""

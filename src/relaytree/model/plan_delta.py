@@ -55,6 +55,7 @@ class PlanDelta(msgspec.Struct, frozen=True, omit_defaults=True):
     planner_state: bytes | None = None
     viewer_edges: dict[int, bytes] = {}
     # Descriptions of the epoch that are no part of the plan.
+    rerouted_nodes: tuple[int, ...] | None = None  # The ends of the changed branches, if the planner knows them.
     time_s: float = 0.0  # Unix time at which the epoch was planned.
     statistics: dict[str, Any] = {}  # The fields of planning.result.PlanStatistics.
     skip: EpochSkip | None = None  # The log's latest one. Only a replica's own snapshots have it, not entries.
@@ -247,7 +248,11 @@ def _compute_table_delta(old_table: Table, new_table: Table) -> TableDelta:
     old_keys, new_keys = compute_table_keys(old_table), compute_table_keys(new_table)
     old_rows, new_rows = _view_opaque_rows(old_table), _view_opaque_rows(new_table)
     positions, is_present = find_keys(old_keys, new_keys)
-    is_changed = old_rows.take(positions, mode="clip") != new_rows if len(old_rows) else ~is_present
+    is_changed = ~is_present
+    if len(old_rows):  # Words compare four times faster than rows.
+        word_type = np.dtype(np.uint8 if old_rows.itemsize % 8 else np.uint64)
+        is_different = old_rows.take(positions, mode="clip").view(word_type) != new_rows.view(word_type)
+        is_changed[np.flatnonzero(is_different) // (old_rows.itemsize // word_type.itemsize)] = True
     return TableDelta(new_rows.compress(is_changed).tobytes(), np.delete(old_keys, positions[is_present]).tobytes())
 
 

@@ -21,6 +21,9 @@ class Resource(IntEnum):
     DELAY = 1  # The index is unused; the values are in ms.
     TRUNK = 2  # An index of Topology.trunks; the values are in Mbit/s.
     EGRESS = 3  # An index of Topology.nodes; the values are in Mbit/s.
+    # Like the previous two, for a pair whose capacity a higher priority has taken. Its running stream ends too.
+    PREEMPTED_TRUNK = 4
+    PREEMPTED_EGRESS = 5
 
 
 def describe_refusal(
@@ -34,8 +37,11 @@ def describe_refusal(
     if resource == Resource.DELAY:
         path = f"the fastest available path from {origin_name} to {edge_name}"
         return Refusal("delay", f"{path} takes {required:.1f} ms; delay_bound_ms is {available:g}")
-    if resource == Resource.TRUNK:
+    if resource in (Resource.TRUNK, Resource.PREEMPTED_TRUNK):
         name = f"trunk {topology.format_trunk(topology.trunks[resource_index].sites)}"
     else:
         name = f"egress of {topology.nodes[resource_index].name}"
-    return Refusal("capacity", f"{name}: {required:.2f} Mbit/s required, {available:.2f} Mbit/s available")
+    message = f"{name}: {required:.2f} Mbit/s required, {available:.2f} Mbit/s available"
+    if resource >= Resource.PREEMPTED_TRUNK:
+        message += f"; a channel with a priority above {definition.priority} has displaced this one"
+    return Refusal("capacity", message)

@@ -63,6 +63,7 @@ _SIZING_BUDGET_PER_CHANGE, _SIZING_BUDGET_PER_S = 100, 1e6
 # A surging channel's tree is solved again after this time, when its first viewers have been served.
 _SURGE_DELAY_S = 3.0
 _SURGE_ROUND_INTERVAL_S = 1.5
+_SURGE_STEP_COUNT = 6  # Of a round in a network that sizes its headroom in the background.
 # Then the limits are renewed too, if the number of pairs has grown by this share since they last were.
 _RENEWAL_GROWTH_FRACTION = 0.25
 _RENEWAL_MOVED_FRACTION = 0.02  # Or if surges have moved this share of them.
@@ -394,10 +395,12 @@ class PlanningEngine:
             return None
         if self.plan.epoch == 0:
             planner.refine_first_plan()
+            planner.preemption.preempt_channels()
         elif self._migration is not None:
             self._is_headroom_stale |= self._migration.move_channels()
             self._full_plan_s = now_s + self._settings.full_plan_interval_s  # It would undo the moves.
         else:
+            self._is_headroom_stale |= planner.preemption.preempt_channels()
             unserved_count = self._count_unserved_pairs()
             is_due = is_full or unserved_count > len(self.plan.refusals)
             self._is_headroom_stale |= self._relief.move_channels(planner.resolver, unserved_count, is_due, now_s)
@@ -639,16 +642,26 @@ class PlanningEngine:
     def _settle_surges(self, now_s: float) -> None:
         router = self._planner.router
         if self._surge_s is not None and now_s >= self._surge_s:
-            router.settle_surges()
-            self._surge_s = now_s + _SURGE_ROUND_INTERVAL_S
-            is_grown = self._planner.demand.pair_count > (1 + _RENEWAL_GROWTH_FRACTION) * self._renewed_pair_count
-            self._surge_moved_count += self._planner.editor.moved_count
-            is_moved = self._surge_moved_count > _RENEWAL_MOVED_FRACTION * self._planner.demand.pair_count
-            self._is_renewal_due |= (is_grown or is_moved) and not router.is_surging.any()
+            if self._can_size_in_epoch():
+                deque(self._iterate_surges(step_count=1), maxlen=0)
+            elif not self._schedule.has_job:
+                self._schedule.start_job(self._iterate_surges(_SURGE_STEP_COUNT), Cause.DEMAND)
         if not router.is_surging.any():
             self._surge_s = None
         elif self._surge_s is None:
             self._surge_s = now_s + _SURGE_DELAY_S
+
+    def _iterate_surges(self, step_count: int) -> Iterator[None]:
+        planner, editor = self._planner, self._planner.editor
+        for _ in planner.router.iterate_surges(step_count):
+            self._surge_moved_count += editor.moved_count
+            yield
+            self._surge_moved_count -= editor.moved_count  # It is 0 if an epoch has passed.
+        self._surge_s = editor.now_s + _SURGE_ROUND_INTERVAL_S
+        self._surge_moved_count += editor.moved_count
+        is_grown = planner.demand.pair_count > (1 + _RENEWAL_GROWTH_FRACTION) * self._renewed_pair_count
+        is_moved = self._surge_moved_count > _RENEWAL_MOVED_FRACTION * planner.demand.pair_count
+        self._is_renewal_due |= (is_grown or is_moved) and not planner.router.is_surging.any()
 
     def _create_refusals(self, is_full: bool) -> Table:
         network, old_refusals = self._planner.network, self.plan.refusals
@@ -656,6 +669,7 @@ class PlanningEngine:
         network.state.flags[channels, edges] &= ~np.uint8(ADMITTED)
         retained_channels = self._planner.lost_origins.find_retained_channels()
         refusals = create_refusals(network, self._planner.graph, channels, edges, retained_channels)
+        self._planner.preemption.mark_refusals(refusals, old_refusals)
         _, rows, old_rows = np.intersect1d(compute_table_keys(refusals), compute_table_keys(old_refusals), True, True)
         if not is_full and self.plan.epoch >= self._topology_epoch:
             # The values of a refusal change with every join, and a small change does not justify an update.
@@ -663,7 +677,7 @@ class PlanningEngine:
             changes_mbps = abs(refusals["available"][rows] - old_refusals["available"][old_rows])
             is_same &= changes_mbps <= _MAX_REFUSAL_ERROR * refusals["required"][rows]
             refusals[rows[is_same]] = old_refusals[old_rows[is_same]]
-        is_published = (refusals["resource"] < Resource.TRUNK) | (not self._relief.is_running)
+        is_published = ~np.isin(refusals["resource"], [Resource.TRUNK, Resource.EGRESS]) | (not self._relief.is_running)
         is_published[rows] = True
         # An edge ends its streams only for a refusal that closely follows a new descriptor.
         for row in np.flatnonzero(~is_published):
@@ -786,7 +800,8 @@ class PlanningEngine:
             moved_trunk_branch_count=editor.moved_trunk_count,
         )
         editor.moved_count = editor.moved_trunk_count = 0
-        return PlanResult(plan, statistics, components_kbps)
+        rerouted_nodes, state.nodes["is_rerouted"] = np.flatnonzero(state.nodes["is_rerouted"]), False
+        return PlanResult(plan, statistics, components_kbps, tuple(rerouted_nodes.tolist()))
 
 
 def _is_same_content(plan: Plan, other: Plan) -> bool:
@@ -803,9 +818,9 @@ def _is_same_content(plan: Plan, other: Plan) -> bool:
         plan.topology is other.topology
         and all(getattr(plan, name) == getattr(other, name) for name in values)
         and plan.viewer_edges is other.viewer_edges
-        and plan.links.tobytes() == other.links.tobytes()
+        and np.array_equal(plan.links.view(np.uint64), other.links.view(np.uint64))
         and plan.refusals.tobytes() == other.refusals.tobytes()
-        and np.array_equal(plan.routes, other.routes)
+        and (plan.routes is other.routes or np.array_equal(plan.routes, other.routes))
         and all(map(np.array_equal, plan.local_trees, other.local_trees))
     )
 

@@ -33,7 +33,7 @@ STEADY_INTERVAL_S = 0.6
 PACINGS = {
     Cause.AVAILABILITY: Pacing(0.0, 0.05, 8),
     Cause.REQUEST: Pacing(0.0, 0.15, 4),
-    Cause.BLOCKED: Pacing(0.02, 0.15, 4),
+    Cause.BLOCKED: Pacing(0.02, 0.1, 4),
     Cause.REPLAY: Pacing(0.02, 0.15, 4),
     Cause.RATE: Pacing(0.05, STEADY_INTERVAL_S, 12),
     Cause.RELEASE: Pacing(0.5, STEADY_INTERVAL_S, 12),

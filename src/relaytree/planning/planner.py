@@ -1,5 +1,6 @@
 """The planning stages for one topology. `engine` decides when each of them runs."""
 
+from collections import deque
 from collections.abc import Generator, Iterator
 
 import numpy as np
@@ -32,6 +33,7 @@ from relaytree.planning.routing.branches import list_branches
 from relaytree.planning.routing.congestion import CongestionResolver
 from relaytree.planning.routing.descriptors import ChannelDescriptors, select_measured_descriptors
 from relaytree.planning.routing.join_sources import add_idle_branches, update_join_relays
+from relaytree.planning.routing.preemption import Preemption
 from relaytree.planning.routing.reconciliation import Reconciler
 from relaytree.planning.routing.router import Router
 from relaytree.planning.routing.tree_editor import TreeEditor
@@ -58,9 +60,10 @@ from relaytree.planning.tables.state import (
 _MAX_REFINEMENT_COUNT, _REFINED_PAIR_BUDGET = 2, 200_000
 _MAX_SHORTAGE_ROUND_COUNT = 3
 _SHUFFLE_SEED = 1
-# A plan with more branches sizes its headroom in steps of about 0.3 s, between which epochs pass.
-BRANCHES_PER_SIZING_STEP = 4_000_000
+# A plan with more branches sizes its headroom in steps of about 0.1 s, between which epochs pass.
+BRANCHES_PER_SIZING_STEP = 2_000_000
 _MAX_STEPPED_ATTEMPT_COUNT = 2
+_MAX_UNSPLIT_PAIR_COUNT = 50_000  # With more, an epoch may pass between the layouts of the lanes and the standby plane.
 
 
 class Planner:
@@ -82,6 +85,7 @@ class Planner:
         self._evacuated = self.drains.evacuated  # Those that the backup routes avoid.
         self.evacuation = Evacuation(self.network, self.graph, self.editor, self.resolver.packer)
         self.reconciler = Reconciler(self.network, self.demand, self.editor, self.resolver, self.router)
+        self.preemption = Preemption(self.network, self.demand, self.editor, self.resolver, self.router)
         self.descriptors = ChannelDescriptors(self.network, self.demand, self.editor, self.router, descriptors)
         retained_nodes = self._saved_state.retained_nodes
         self.lost_origins = LostOrigins(self.network, self.demand, saved_plan.lost_nodes, retained_nodes)
@@ -89,7 +93,7 @@ class Planner:
         self.slow_links = SlowLinks(self.network, self._saved_state)
         self.standby_plane = StandbyPlane(self.network, self.graph, settings, self._saved_state)
         self.lanes = LaneLayout(self.network, self.graph, self.editor, settings, strategy, self._saved_state.lanes)
-        self._lane_descriptors = self.descriptors.adopted  # Those that `update_lanes` has seen.
+        self._lane_descriptors = self.descriptors.adopted  # Those that `_iterate_lanes` has seen.
         self.floors = LinkFloors(self.network, self.editor, self.router, self.lanes)
         self._bypasses = BypassSpare(self.network, self.graph)
         self.unprotected_pair_count = 0
@@ -236,9 +240,11 @@ class Planner:
         refused_pairs = saved_plan.refusals["channel"], saved_plan.refusals["edge"]
         refused_flags = state.flags[refused_pairs]
         state.flags[refused_pairs] = 0
-        # If the topology has lost capacity, the most watched channels keep theirs.
+        # If the topology has lost capacity, the most watched channels of the highest priorities keep theirs.
         channels = self.demand.sort_by_value(self._all_channels)
-        channels = channels[np.argsort(-self.demand.site_viewers.sum(axis=1)[channels], kind="stable")]
+        channels = channels[
+            np.lexsort((-self.demand.site_viewers.sum(axis=1)[channels], -self.demand.priorities[channels]))
+        ]
         if self._has_events:  # The refusals omit the edges of an event that have no branch, so the viewers come first.
             self.editor.admit_saved_channels(channels, mask=REQUESTED & ~EXPECTED)
         self.editor.admit_channels(channels, is_restoring=True)
@@ -250,12 +256,14 @@ class Planner:
         returned_nodes = [node for node in saved_plan.lost_nodes if ranks[node] < UNUSABLE]
         self.demand.is_changed |= (state.flags[:, returned_nodes] & REQUESTED).any(axis=1)
 
-    def update_lanes(self, is_full_plan: bool = False) -> None:
+    def _iterate_lanes(self, is_full_plan: bool) -> Iterator[None]:
         """Lay out the lanes again if that is due. Channels that must move at once are treated as surging."""
         has_new_descriptors = self.descriptors.adopted is not self._lane_descriptors
         self._lane_descriptors = self.descriptors.adopted
         if is_full_plan or self.lanes.is_update_due(self.demand.pair_count, has_new_descriptors):
             self.router.is_surging |= self.lanes.update_layout(self.demand.pair_count, is_full_plan)
+            if self.demand.pair_count > _MAX_UNSPLIT_PAIR_COUNT:
+                yield
             is_optimizing = self.standby_plane.set_primary_shares(self.lanes.trunk_shares) or is_full_plan
             if self.standby_plane.set_expected_spare(self.lanes.spare_kbps) or is_optimizing:
                 self._update_roles(self._rank_trunks(), is_optimizing)
@@ -263,7 +271,7 @@ class Planner:
 
     def serve_changed_demand(self) -> None:
         self.demand.record_growth(self.editor.now_s)
-        self.update_lanes()
+        deque(self._iterate_lanes(is_full_plan=False), maxlen=0)
         channels, is_incremental = self.demand.pop_changed_channels()
         self.events.serve_after_events(
             channels, lambda: self.router.serve_channels(channels, is_incremental=is_incremental)
@@ -285,7 +293,7 @@ class Planner:
         """Run a full plan's routing in steps. Other stages may run between two steps."""
         self.network.remove_unused_links()
         self._prepare_full_pass()
-        self.update_lanes(is_full_plan=True)
+        yield from self._iterate_lanes(is_full_plan=True)
         yield
         yield from self.router.optimize_trees(
             self._rng.permutation(self._all_channels), self._settings.max_moved_fraction

@@ -35,3 +35,4 @@ class PlanResult:
     plan: Plan
     statistics: PlanStatistics
     link_components_kbps: NDArray[np.float32]  # [row of plan.links, RESERVATION_COMPONENTS]
+    rerouted_nodes: tuple[int, ...] | None = None  # As in `PlanDelta`.

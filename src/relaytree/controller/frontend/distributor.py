@@ -91,6 +91,8 @@ class Distributor:
         affected_nodes = self.builder.apply_delta(delta, epoch_hash) - self.waiting_nodes
         # Waiting nodes come last, so that their parents have the epoch when they retry.
         nodes = [*affected_nodes & self.sessions.keys(), *self.waiting_nodes]
+        if delta.lost_nodes is not None or delta.lost_trunks is not None:  # Any node's next join may depend on it.
+            nodes += self.sessions
         self.schedule_updates([*(self.sessions[node] for node in nodes), *self._start_epochs])
 
     def grant_start(self, request_id: int, epoch: int) -> None:

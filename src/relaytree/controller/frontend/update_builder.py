@@ -3,20 +3,21 @@
 from collections import deque
 from dataclasses import dataclass
 from itertools import islice
-from typing import Any
 
 import numpy as np
 from numpy.typing import NDArray
 
 from relaytree.model.neighbors import NeighborTable
 from relaytree.model.node_plan import NO_NODE, Directory, NodeUpdate, SiteUpdate, compress_site_update, encode_directory
-from relaytree.model.plan import Plan, Table, compute_parents, select_used_parents
+from relaytree.model.plan import Plan, Table, compute_parents, select_used_parents, sort_distinct
 from relaytree.model.plan_delta import PlanDelta, apply_delta, get_changed_keys, select_rows, view_route_words
-from relaytree.model.refusal import Refusal, describe_refusal
+from relaytree.model.refusal import Refusal, Resource, describe_refusal
 from relaytree.model.topology import Node, NodeRole
 
 # A node that is more epochs behind than this receives a snapshot.
 MAX_HISTORY_LENGTH = 64
+# In a larger network, nearly every epoch changes some route of every site. Most of those carry no stream.
+MAX_BROADCAST_NODE_COUNT = 128
 _MIN_COMPRESSED_ROUTE_BYTES = 8 << 10
 
 
@@ -70,9 +71,14 @@ class UpdateBuilder:
         self._history.append(keys)
         if delta.origin_assignments or delta.directives is not None:
             return set(range(len(self.plan.topology.nodes)))
-        link_ends = _sort_distinct(keys.link_keys.view(np.uint16))
+        link_ends = sort_distinct(keys.link_keys.view(np.uint16))
         nodes = {*link_ends.tolist(), *select_rows(self.plan.refusals, keys.refusal_keys)[0]["edge"].tolist()}
-        return nodes.union(*(self._site_nodes[site] for site in {*delta.sites, *delta.viewer_edges}))
+        sites = {*delta.viewer_edges}
+        if delta.rerouted_nodes is None or len(self.plan.topology.nodes) <= MAX_BROADCAST_NODE_COUNT:
+            sites.update(delta.sites)
+        else:
+            nodes.update(delta.rerouted_nodes)
+        return nodes.union(*(self._site_nodes[site] for site in sites))
 
     def has_recent_epoch(self, epoch: int, epoch_hash: str) -> bool:
         """Return whether the plan is known to descend from `epoch` with `epoch_hash`."""
@@ -114,6 +120,7 @@ class UpdateBuilder:
             viewer_edges=changes.viewer_edges.get(site),
             origin_assignments=changes.origin_assignments,
             refusals=changes.describe_refusals(node),
+            preempted_channels=changes.list_preempted_channels(node),
             credentials=plan.directives.credentials,
             origin_start=plan.origin_starts.get(node),
             is_drained=node in plan.directives.drained_nodes,
@@ -203,6 +210,11 @@ class _Changes:
             for row, is_refused in zip(self._refusals[start:end].tolist(), self._is_refused[start:end], strict=True)
         }
 
+    def list_preempted_channels(self, node: int) -> tuple[int, ...]:
+        start, end = self._refusal_offsets[node : node + 2]
+        rows = self._refusals[start:end].tolist() if start < end else ()
+        return tuple(channel for _, channel, resource, *_ in rows if resource >= Resource.PREEMPTED_TRUNK)
+
     def get_site_update(self, site: int) -> SiteUpdate | None:
         if site not in self._site_updates:
             self._site_updates[site] = self._create_site_update(site)
@@ -228,16 +240,10 @@ class _Changes:
         encoded_trees = local_trees.tobytes() if has_new_trees else None
         if None in changes:
             return SiteUpdate(None, words.tobytes(), encoded_trees)
-        channels = _sort_distinct(np.frombuffer(b"".join(filter(None, changes)), np.uint16))
+        channels = sort_distinct(np.frombuffer(b"".join(filter(None, changes)), np.uint16))
         return SiteUpdate(channels.tobytes(), words[channels].tobytes(), encoded_trees)
 
 
-def _sort_distinct(values: NDArray[Any]) -> NDArray[Any]:
-    """Return `np.unique(values)`, whose hash table takes 60 times as long on 20,000 keys."""
-    values = np.sort(values)
-    return np.delete(values, np.flatnonzero(values[1:] == values[:-1]))
-
-
 def _select_changed_rows(table: Table, key_arrays: list[NDArray[np.uint32]]) -> tuple[Table, NDArray[np.bool_]]:
-    keys = _sort_distinct(np.concatenate(key_arrays))
+    keys = sort_distinct(np.concatenate(key_arrays))
     return select_rows(table if len(keys) else table[:0], keys)

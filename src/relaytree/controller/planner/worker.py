@@ -140,6 +140,7 @@ class WorkerState:
         if result is not None:
             delta = compute_delta(self.plan, result.plan)
             statistics = msgspec.to_builtins(result.statistics, enc_hook=np.generic.item)
+            delta = msgspec.structs.replace(delta, rerouted_nodes=result.rerouted_nodes)
             entry = encode_delta(msgspec.structs.replace(delta, time_s=time.time(), statistics=statistics))
             self.plan = result.plan
         return StepResult(entry, max(0.0, engine.get_deadline_s() - time.monotonic()), engine.find_switchover_trunks())

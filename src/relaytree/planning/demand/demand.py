@@ -61,6 +61,7 @@ class Demand:
         channel_count, site_count = network.state.backup_sources.shape
         self._is_out_of_service = network.is_node_removed | [node.is_retiring for node in network.topology.nodes]
         self._forecast = Forecast(self._node_sites, channel_count)
+        self.priorities = np.array([channel.priority for channel in network.topology.channels], np.int64)
         self.growth = Growth()
         self.viewer_edges = ViewerEdges(network)
         self.active_events: tuple[AudienceEvent, ...] = ()
@@ -96,9 +97,9 @@ class Demand:
         return self._forecast.session_duration_s
 
     def sort_by_value(self, channels: NDArray[Any]) -> NDArray[Any]:
-        """Return `channels` in the order in which they get scarce capacity: most viewers per kbit/s first."""
+        """Return `channels` in the order in which they get scarce capacity: by priority, then viewers per kbit/s."""
         values = self.site_viewers[channels].sum(axis=1) / self._network.state.channels["rate_kbps"][channels]
-        sorted_channels: NDArray[Any] = channels[np.argsort(-values, kind="stable")]
+        sorted_channels: NDArray[Any] = channels[np.lexsort((-values, -self.priorities[channels]))]
         return sorted_channels
 
     def check_pending(self, channels: Any) -> NDArray[np.bool_]:

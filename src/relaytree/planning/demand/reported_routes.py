@@ -9,6 +9,7 @@ from numpy.typing import NDArray
 
 from relaytree.model.node_plan import NO_NODE
 from relaytree.model.plan import Plan, compute_parents
+from relaytree.model.refusal import Resource
 from relaytree.planning.tables.state import UNUSABLE, WATCHED, State
 
 _RECENT_PLAN_COUNT = 3  # A node reports at once after an epoch that changes its links.
@@ -99,6 +100,10 @@ class ReportedRoutes:
         has_hop = state.hops["is_usable"][state.hop_indexes[sites.take(parents, mode="clip"), sites]]
         parents[~(has_hop & is_usable & is_usable.take(parents, mode="clip"))] = NO_NODE
         is_watched = (state.flags[channels, :node_count] & WATCHED != 0) & (epochs > 0)
+        ending = plan.refusals[
+            (plan.refusals["resource"] >= Resource.PREEMPTED_TRUNK) & (rows[plan.refusals["channel"]] >= 0)
+        ]
+        is_watched[rows[ending["channel"]], ending["edge"]] = False
         return remove_broken_paths(parents, state.channels["origin"][channels], is_watched)
 
 

@@ -30,7 +30,8 @@ _MOVE_LIMIT_SHARE = 0.95
 _INITIAL_MOVE_THRESHOLD, _MIN_MOVE_THRESHOLD, _MAX_MOVE_THRESHOLD = 0.1, 0.01, 2.0
 _THRESHOLD_GAIN = 0.3  # The exponent of the correction; at 0.5 the threshold oscillates.
 _SURGE_MOVE_THRESHOLD = 0.03
-# Other epochs wait for a surge's, so it has a limit on its branches, and this share of a pass's tree searches.
+_MIN_SURGE_STEP_SIZE = 16  # Channels.
+# The headroom waits for a round of surges, so it has a limit on its branches, and this share of a pass's tree searches.
 # A move also needs capacity for both branches.
 _MAX_SURGE_SHARE, _SURGE_BRANCH_COUNTS, _SURGE_SEARCH_DIVISOR = 0.15, (1000, 600_000), 8
 # Variable streams leave a trunk above the first utilization for trunks that stay below the second, in batches.
@@ -99,24 +100,28 @@ class Router:
             self._graph.update_costs()
             self._editor.apply_trees(batch.channels, batch.trees, move_cost=0.0, **options)
 
-    def settle_surges(self) -> None:
-        """Solve the trees that have grown branch by branch again, or the most valuable ones if there are too many."""
-        channels = self._demand.sort_by_value(np.flatnonzero(self.is_surging))
+    def iterate_surges(self, step_count: int) -> Iterator[None]:
+        """Solve the trees that have grown branch by branch again, or the most valuable ones if there are too many.
+
+        The move limit does not apply. Yields between the steps.
+        """
+        channels, graph = self._demand.sort_by_value(np.flatnonzero(self.is_surging)), self._graph
         branch_counts = self._network.state.channels["branch_count"][channels]
         max_count = np.clip(
             _MAX_SURGE_SHARE * self._network.state.channels["branch_count"].sum(), *_SURGE_BRANCH_COUNTS
         )
-        self.solve_again(channels[np.cumsum(branch_counts) - branch_counts < max_count])
-
-    def solve_again(self, channels: NDArray[Any]) -> None:
-        """Give `channels` new trees where those are cheaper at the current costs. The move limit does not apply."""
-        move_cost, graph = self._compute_move_cost(_SURGE_MOVE_THRESHOLD), self._graph
+        channels = channels[np.cumsum(branch_counts) - branch_counts < max_count]
+        move_cost = self._compute_move_cost(_SURGE_MOVE_THRESHOLD)
         start_count = max(graph.start_count, len(channels) <= graph.search_count // _SURGE_SEARCH_DIVISOR)
-        for batch in self._editor.iterate_batches(channels):
-            trees = self._improve_trees(batch, move_cost, start_count)
-            self._editor.apply_trees(batch.channels, trees, move_cost=move_cost)
-            self._solved_site_counts[batch.channels] = batch.is_terminal.sum(axis=1)
-        self.is_surging[channels] = False
+        step_count = min(step_count, 1 + len(channels) // _MIN_SURGE_STEP_SIZE)
+        for step, step_channels in enumerate(np.array_split(channels, step_count)):
+            if step:
+                yield
+            for batch in self._editor.iterate_batches(step_channels):
+                trees = self._improve_trees(batch, move_cost, start_count)
+                self._editor.apply_trees(batch.channels, trees, move_cost=move_cost)
+                self._solved_site_counts[batch.channels] = batch.is_terminal.sum(axis=1)
+            self.is_surging[step_channels] = False
 
     def propose_shallow_trees(self, batch: Batch) -> Tree:
         """Return trees for the current costs that do not keep a delay above that of a new channel's tree."""
@@ -132,6 +137,8 @@ class Router:
         excess_kbps = (trunks["used_kbps"] - _MAX_VARIABLE_UTILIZATION * trunks["capacity_kbps"]).clip(0)
         if not excess_kbps.any():
             return True
+        if not records["variance"].any():
+            return False
         channels = network.find_channels_on(np.empty(0, np.intp), np.flatnonzero(excess_kbps))
         channels = rng.permutation(channels[records["variance"][channels] > 0])[:_DETOUR_BATCH_SIZE]
         channels = channels[: np.searchsorted(np.cumsum(records["rate_kbps"][channels]), 2 * excess_kbps.sum()) + 1]

@@ -128,10 +128,10 @@ class TreeEditor:
         """Admit edges along the current routes, and rewrite the default routes."""
         self.apply_trees(channels, None, **changes)
 
-    def restore_routes(self, channels: NDArray[Any], parents: NDArray[np.uint16]) -> None:
+    def restore_routes(self, channels: NDArray[Any], parents: NDArray[np.uint16], **changes: float) -> None:
         """Admit `channels`, which are inactive, along rows that were copied from `State.parents`."""
         self._network.state.parents[channels], self._network.state.route_states[channels] = parents, STALE
-        self.admit_channels(channels)
+        self.admit_channels(channels, **changes)
 
     def admit_saved_channels(self, channels: NDArray[Any], **changes: float) -> None:
         """Admit edges along routes and links that are those of a saved plan, and leave both unchanged."""

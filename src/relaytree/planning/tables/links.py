@@ -3,9 +3,13 @@
 import math
 from typing import Any
 
+import numpy as np
+from numpy.typing import NDArray
+
 from relaytree.model.node_plan import NO_NODE
 from relaytree.planning.jit.prefetch import prefetch
 from relaytree.planning.tables.state import (
+    ACTIVE,
     FLAGS_PER_WORD,
     LINK_COUNT,
     NO_INDEX,
@@ -13,6 +17,8 @@ from relaytree.planning.tables.state import (
     OVERLAP_COUNT,
     QUEUE_CHANGE_COUNT,
     STALE,
+    Indexes,
+    Positions,
     Record,
     Records,
     State,
@@ -140,6 +146,7 @@ def change_branch(state: State, channel_index: int, source: int, target: int, si
     if channel.variance == 0:
         state.links[state.link_indexes[source, target]].keyframe_kbit += sign * math.ceil(channel.burst_kbit)
     channel.branch_count += sign
+    state.nodes[source].is_rerouted = state.nodes[target].is_rerouted = True
     state.route_states[channel_index, state.nodes[target].site] = STALE
     if state.nodes[source].site != state.nodes[target].site:
         channel.trunk_branch_count += sign
@@ -169,6 +176,19 @@ def remove_overlaps(state: State, first_index: int, now_s: float) -> None:
             state.overlaps[count] = overlap
             count += 1
     state.counters[OVERLAP_COUNT] = count
+
+
+@entry_kernel
+def find_channels_on_links(
+    state: State, channels: Positions, targets: Indexes, is_selected: NDArray[np.bool_], is_found: NDArray[np.bool_]
+) -> None:
+    """Write whether each channel has a branch on a link that `is_selected`. Those links end at `targets`."""
+    for channel_index in channels:
+        flags, parents = state.flags[channel_index], state.parents[channel_index]
+        for target in targets if state.channels[channel_index].branch_count else targets[:0]:
+            if flags[target] & ACTIVE and is_selected[state.link_indexes[parents[target], target]]:
+                is_found[channel_index] = True
+                break
 
 
 @kernel

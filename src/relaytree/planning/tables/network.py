@@ -8,7 +8,7 @@ from numpy.typing import NDArray
 
 from relaytree.model.admission import TYPICAL_QUEUE_DELAY_MS
 from relaytree.model.node_plan import NO_NODE
-from relaytree.model.plan import Table
+from relaytree.model.plan import Table, sort_distinct
 from relaytree.model.sizing import LOAD_FIELDS, Descriptor, compute_channel_load, compute_declared_descriptor
 from relaytree.model.topology import Topology
 from relaytree.planning.cpu_model import (
@@ -20,7 +20,7 @@ from relaytree.planning.cpu_model import (
 )
 from relaytree.planning.jit.parallel import MAX_THREAD_COUNT, count_threads, create_filled_array, run_threads
 from relaytree.planning.tables import state as layout
-from relaytree.planning.tables.links import compute_hop_delay_ms
+from relaytree.planning.tables.links import compute_hop_delay_ms, find_channels_on_links
 from relaytree.planning.tables.state import (
     ACTIVE,
     LINK_COUNT,
@@ -322,14 +322,9 @@ class Network:
         is_selected = is_trunk[links["hop"]]
         if len(nodes):
             is_selected |= is_node[links["source"]] | (is_node & (state.nodes["rank"] == UNUSABLE))[links["target"]]
-        links = links[is_selected]
-        links = links[links["branch_count"] > 0]
-        is_affected = np.zeros(len(state.channels), np.bool_)
-        targets, columns = np.unique(links["target"], return_inverse=True)
-        is_source = np.zeros((len(targets), len(state.nodes) + 1), np.bool_)
-        is_source[columns, links["source"]] = True
-        rows, columns = np.nonzero(state.flags.take(targets, axis=1) & ACTIVE)
-        is_affected[rows[is_source[columns, state.parents[rows, targets[columns]]]]] = True
+        is_selected &= links["branch_count"] > 0
+        targets, is_affected = sort_distinct(links["target"][is_selected]), np.zeros(len(state.channels), np.bool_)
+        self.run_kernel(find_channels_on_links, len(is_affected), targets, is_selected, is_affected)
         return np.flatnonzero(is_affected)
 
     def compute_hop_delays_ms(self, links: Records) -> NDArray[np.float64]:

@@ -96,6 +96,7 @@ NODE_DTYPE = create_dtype(
     is_edge="?",
     has_slow_link="?",
     is_partitioned="?",  # It cannot reach a parent in its own site.
+    is_rerouted="?",  # A branch from it or into it has changed since the last epoch.
 )
 HOP_DTYPE = create_dtype(
     price="f8",

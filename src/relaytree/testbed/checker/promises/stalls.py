@@ -67,7 +67,7 @@ def _compute_deadline_s(pair: Pair, send_time_s: float, receive_time_s: float) -
 
 
 def check_interruption(stream: Stream) -> Iterator[Violation]:
-    """Only a fault that leaves no path ends a served stream, and only the edge's death breaks a connection."""
+    """Only a fault or a higher priority ends a served stream, and only the edge's death breaks a connection."""
     pair, request, faults = stream.pair, stream.request, stream.pair.observations.faults
     time_s = request.end_time_s
     recent_outages = faults.select_outages(time_s - RECOVERY_LIMIT_S, time_s + pair.observations.clock_offset_s)
@@ -86,12 +86,23 @@ def check_interruption(stream: Stream) -> Iterator[Violation]:
         is_below_stop = any(stop in recent_outages for stop in pair.avoidable_stops)
         is_excused = not evidence and (is_cut_off or is_below_slowdown or is_below_stop or pair.is_recovering(time_s))
         is_excused |= request.reason in RESOURCE_REASONS and pair.is_behind_backlog(time_s)
+        is_excused |= not evidence and request.reason == "capacity" and _may_be_preempted(pair, time_s)
         description = f"{evidence}, but the edge ended the stream" if evidence else "the edge ended the stream"
     else:
         return
     if not is_excused:
         message = f"{description} ({request.reason}: {request.message}); {pair.describe_last_fault(time_s)}"
         yield stream.create_violation(Kind.INTERRUPTION, time_s, message)
+
+
+def _may_be_preempted(pair: Pair, time_s: float) -> bool:
+    """Return whether a channel with a higher priority got a new branch around `time_s`."""
+    channels = pair.observations.topology.channels
+    return any(
+        channels[subscription.channel].priority > channels[pair.channel].priority
+        and abs(subscription.grant_time_s - time_s) <= RECOVERY_LIMIT_S
+        for subscription in pair.observations.subscriptions.subscriptions
+    )
 
 
 def _compute_resume_deadline_s(pair: Pair, pause: Outage) -> float:

@@ -1,0 +1,30 @@
+"""Three shopping channels do not keep an emergency channel off a full trunk."""
+
+import numpy as np
+import pytest
+from msgspec.structs import replace
+
+from relaytree.model.scenario import DEMAND_DTYPE, Scenario
+from tests.support.recorded_load import create_topology
+from tests.support.virtual_time import assert_live_after, read_streams, simulate_scenario
+
+JOIN_TIME_S = 6
+
+
+@pytest.mark.parametrize(("edge_count", "emergency_edge"), [(1, 1), (3, 1), (3, 3)])
+def test_emergency_channel_displaces_one_shopping_channel(tmp_path, edge_count, emergency_edge) -> None:
+    topology = create_topology({"a": edge_count}, [("cloud", "a", 10, 0.5)], bitrate_kbps=1000, capacity_mbps=4)
+    topology = replace(topology, channels=(*topology.channels[:3], replace(topology.channels[3], priority=1)))
+    rows = [(0, channel, 1, 3 - channel) for channel in range(3)] + [(JOIN_TIME_S, 3, emergency_edge, 1)]
+    report, _ = simulate_scenario(Scenario(topology, np.array(rows, DEMAND_DTYPE)), tmp_path, 16)
+    assert not report.violations
+    streams = [[] for _ in topology.channels]
+    for stream in read_streams(tmp_path):
+        streams[stream.request.channel].append(stream)
+    (emergency_stream,) = streams[3]
+    assert_live_after(emergency_stream, JOIN_TIME_S + 1.5)
+    for stream in streams[0] + streams[1]:
+        assert_live_after(stream, 3)
+    first_request, *later_requests = (stream.request for stream in streams[2])
+    assert (first_request.outcome, first_request.reason) == ("ended", "capacity"), first_request
+    assert {(request.outcome, request.reason) for request in later_requests[:-1]} == {("refused", "capacity")}
