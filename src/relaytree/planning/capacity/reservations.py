@@ -15,21 +15,33 @@ from relaytree.model.plan import LINK_DTYPE, Table, compute_pair_keys
 from relaytree.model.plan_delta import select_rows
 from relaytree.model.sizing import BURST_DURATION_S, BURST_SIZE_BYTES
 from relaytree.planning.capacity.link_rates import (
-    MAX_HEAL_UTILIZATION,
+    COLUMN_COUNT,
+    MIN_FULL_UTILIZATION,
     RESOURCE_DTYPE,
     ROW_BITS,
-    STAGE_COUNT,
     RateInputs,
-    divide_capacities,
-    sum_rates,
+    divide_limits,
+    divide_raises,
+    request_rates,
+    select_full_links,
     write_rates,
+    write_sort_keys,
 )
 from relaytree.planning.jit.parallel import map_blocks
 from relaytree.planning.result import RESERVATION_COMPONENTS
 from relaytree.planning.steiner.graph import Floats
 from relaytree.planning.tables.links import set_queue_delay
 from relaytree.planning.tables.network import Network
-from relaytree.planning.tables.state import NO_INDEX, NO_LINK, UNUSABLE, Positions, State, entry_kernel, to_float
+from relaytree.planning.tables.state import (
+    NO_INDEX,
+    NO_LINK,
+    UNUSABLE,
+    Indexes,
+    Positions,
+    State,
+    entry_kernel,
+    to_float,
+)
 
 _MIN_LINKS_PER_THREAD = 50_000
 # This long after its verdict, a paused node has stalled for so long that it closes its incoming links when it resumes.
@@ -215,7 +227,6 @@ def _create_rate_inputs(
     resources = np.zeros(len(state.nodes) + len(state.hops), RESOURCE_DTYPE)
     resources["is_usable"] = np.append(state.nodes["rank"] < UNUSABLE, state.hops["is_usable"])
     resources["can_send_joins"], resources["can_receive_joins"] = _select_join_resources(network)
-    rates_kbps = state.channels["rate_kbps"]
     return RateInputs(
         nodes=state.nodes,
         hops=state.hops,
@@ -229,11 +240,28 @@ def _create_rate_inputs(
         overlap_kbps=np.asarray(np.bincount(overlaps["link"], overlaps["rate_kbps"], link_count), np.float64),
         overlap_counts=np.bincount(overlaps["link"], minlength=link_count),
         resources=resources,
-        shares=np.ones((len(resources), STAGE_COUNT)),
-        node_count=len(state.nodes),
-        min_channel_kbps=float(rates_kbps.min(initial=np.inf, where=rates_kbps > 0)),
         is_renewing=bool(is_renewing),
     )
+
+
+def _grant_requests(network: Network, inputs: RateInputs, all_rows: Positions) -> Indexes:
+    """Return each link's row of requests, within the capacities."""
+    state, requests = network.state, np.empty((len(all_rows), COLUMN_COUNT), np.int32)
+    capacities_kbps = np.append(state.nodes["egress_kbps"], state.hops["capacity_kbps"])
+
+    def request_block(rows: Positions) -> Floats:
+        request_rates(inputs, rows, requests, sums_kbps := np.zeros(len(capacities_kbps)))
+        return sums_kbps
+
+    is_full = sum(map_blocks(request_block, all_rows, _MIN_LINKS_PER_THREAD)) > MIN_FULL_UTILIZATION * capacities_kbps
+    select_full_links(requests, is_full, is_selected := np.empty(len(requests), np.bool_))
+    rows, rates_kbps = np.flatnonzero(is_selected), state.channels["rate_kbps"]
+    full_requests, min_channel_kbps = requests.take(rows, axis=0), rates_kbps.min(initial=np.inf, where=rates_kbps > 0)
+    capacities_kbps[~is_full] = np.inf
+    divide_limits(full_requests, capacities_kbps, float(min_channel_kbps), np.zeros((3, len(is_full))))
+    divide_raises(full_requests, state.ledger["reserved_kbps"][rows], capacities_kbps, np.zeros((3, len(is_full))))
+    requests[rows] = full_requests
+    return requests
 
 
 def issue_reservations(
@@ -253,19 +281,9 @@ def issue_reservations(
     """
     inputs = _create_rate_inputs(network, is_renewing, replay_kbps, resume_kbps, early_kbps, floor_kbps)
     all_rows = np.arange(network.link_count)
-    capacities_kbps = np.append(network.state.nodes["egress_kbps"], network.state.hops["capacity_kbps"])
+    requests = _grant_requests(network, inputs, all_rows)
     keys, positions = np.empty_like(all_rows), np.empty_like(all_rows)
-
-    def sum_block(rows: Positions) -> Floats:
-        sum_rates(inputs, rows, np.empty(STAGE_COUNT), sums_kbps := np.zeros(len(capacities_kbps)), keys)
-        return sums_kbps
-
-    thresholds_kbps = capacities_kbps * MAX_HEAL_UTILIZATION
-    inputs.resources["is_full"] = sum(map_blocks(sum_block, all_rows, _MIN_LINKS_PER_THREAD)) > thresholds_kbps
-    count = divide_capacities(
-        inputs, capacities_kbps, np.empty(STAGE_COUNT), np.empty((2, len(capacities_kbps))), positions
-    )
-    sum_block(positions[:count])
+    map_blocks(lambda rows: write_sort_keys(inputs.links, rows, requests, keys), all_rows, _MIN_LINKS_PER_THREAD)
     # One sort of (key, row) words is several times faster than an argsort of the keys.
     keys.sort()
     omitted_count = int(np.searchsorted(keys, 0))
@@ -276,7 +294,7 @@ def issue_reservations(
     components_kbps = np.empty((len(table), len(RESERVATION_COMPONENTS)), np.float32)
 
     def write_block(rows: Positions) -> bool:
-        return write_rates(inputs, rows, np.empty(STAGE_COUNT), epoch, positions, table, components_kbps)
+        return write_rates(inputs, rows, requests, epoch, positions, table, components_kbps)
 
     is_waiting = any(map_blocks(write_block, all_rows, _MIN_LINKS_PER_THREAD))
     return table, components_kbps, is_waiting
