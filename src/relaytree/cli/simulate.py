@@ -121,6 +121,7 @@ def _print_summary(report: SimulationReport) -> None:
     print(f"up to {report.max_unprotected_pair_count:,} pairs without failure protection")
     if report.outage is not None:
         print(f"planner outage: {report.outage.served_join_count:,} of {report.outage.join_count:,} joins served")
+        print(f"pairs that one edge's failure would end after the outage: {report.outage.unrepaired_pair_count:,}")
         print(f"up to {report.max_waiting_viewer_count:,} viewers were without their channel")
     if (steering := report.steering) is not None:
         print(

@@ -67,6 +67,8 @@ class Outage(msgspec.Struct):
     duration_s: float
     join_count: int = 0
     served_join_count: int = 0  # Admitted at once, on standing headroom.
+    # At its end: the served pairs that the failure of one other edge would end, because no reserved path remains.
+    unrepaired_pair_count: int = 0
 
 
 class SteeringSummary(msgspec.Struct):

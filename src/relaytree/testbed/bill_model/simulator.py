@@ -34,6 +34,7 @@ from relaytree.testbed.bill_model.link_monitors import LinkMonitors, RatesBySour
 from relaytree.testbed.bill_model.network import Indexes, Network
 from relaytree.testbed.bill_model.origins import Origins
 from relaytree.testbed.bill_model.policing import Policers
+from relaytree.testbed.bill_model.repairs import find_unrepaired_pairs
 from relaytree.testbed.bill_model.report import (
     DelayCheck,
     FullPlan,
@@ -191,6 +192,9 @@ class Simulator:
             scheduler.enterabs(time_s, 1, self._record_sample)
         for time_s in np.unique(np.linspace(0, duration_s, self._settings.delay_check_count + 1)[1:]).tolist():
             scheduler.enterabs(time_s - _TICK_S / 100, 1, self._check_delays)
+        if self._outage.start_s < duration_s:
+            end_time_s = min(self._outage.start_s + self._outage.duration_s, duration_s)
+            scheduler.enterabs(end_time_s - _TICK_S / 100, 1, self._check_repairs)
         scheduler.run()
         return self._create_report()
 
@@ -363,6 +367,11 @@ class Simulator:
             names = plan.topology.nodes[source].name, plan.topology.nodes[target].name
             overload = Overload(*names, round(self._now_s, 3), reserved_kbps / 1000, required_kbps / 1000)
             self._overloads.setdefault((source, target), overload)
+
+    def _check_repairs(self) -> None:
+        is_edge = np.array([node.role == "edge" for node in self._scenario.topology.nodes])
+        pairs = find_unrepaired_pairs(self._network.overlay, is_edge)[:, 1:]
+        self._outage.unrepaired_pair_count = len(np.unique(pairs, axis=0))
 
     def _start_billing(self) -> None:
         self._meter = BillMeter(self._result)

@@ -43,7 +43,7 @@ class Overlay(NamedTuple):
 
 
 @njit(cache=True, inline="always")
-def _get_planned_parent(overlay: Overlay, channel: int, node: int, tree_field: int) -> int:
+def get_planned_parent(overlay: Overlay, channel: int, node: int, tree_field: int) -> int:
     location = overlay.nodes[node]
     tree = overlay.routes[location.site, channel, tree_field]
     parent = NO_NODE if tree == NO_NODE else overlay.local_trees[location.tree_offset + tree * location.site_node_count]
@@ -51,7 +51,7 @@ def _get_planned_parent(overlay: Overlay, channel: int, node: int, tree_field: i
 
 
 @njit(cache=True)
-def _find_link(links: NDArray[Any], link_offsets: NDArray[np.int64], source: int, target: int) -> int:
+def find_link(links: NDArray[Any], link_offsets: NDArray[np.int64], source: int, target: int) -> int:
     if source == NO_NODE:
         return NO_LINK
     low, high = link_offsets[source], link_offsets[source + 1]
@@ -64,12 +64,12 @@ def _find_link(links: NDArray[Any], link_offsets: NDArray[np.int64], source: int
 
 
 @njit(cache=True)
-def _get_load(record: Any) -> Load:
+def get_load(record: Any) -> Load:
     return record.rate_kbps, record.burst_power, record.variance
 
 
 @njit(cache=True)
-def _add_load(load: Any, channel: Any, count: int) -> None:
+def add_channel_load(load: Any, channel: Any, count: int) -> None:
     load.channel_count += count
     load.rate_kbps += count * channel.rate_kbps
     load.burst_power += count * channel.burst_power
@@ -83,16 +83,16 @@ def resize_channel(overlay: Overlay, channel: int, load: Load, old_branches: NDA
     for count in (-1, 1):
         for node, subscription in enumerate(overlay.subscriptions[channel]):
             if subscription.user_count > 0 and node != record.origin:
-                link = _find_link(overlay.links, overlay.link_offsets, subscription.parent, node)
-                _add_load(overlay.loads[link], record, count)
+                link = find_link(overlay.links, overlay.link_offsets, subscription.parent, node)
+                add_channel_load(overlay.loads[link], record, count)
         for _, parent, node in old_branches:
-            _add_load(overlay.loads[_find_link(overlay.links, overlay.link_offsets, parent, node)], record, count)
+            add_channel_load(overlay.loads[find_link(overlay.links, overlay.link_offsets, parent, node)], record, count)
         record.rate_kbps, record.burst_power, record.variance = load
 
 
 @njit(cache=True)
 def _is_admitted(link: Any, load: Any, channel: Any) -> bool:
-    total_load = admission.add_load(_get_load(load), _get_load(channel), 1)
+    total_load = admission.add_load(get_load(load), get_load(channel), 1)
     return admission.can_admit_load(link, total_load) and admission.is_within_join_limit(link, total_load[0])
 
 
@@ -106,14 +106,14 @@ def _find_path(overlay: Overlay, channel: int, node: int, is_join: bool, path: N
     links, subscriptions, parameters = overlay.links, overlay.subscriptions[channel], overlay.channels[channel]
     length, fallback_length, fallback_node, child, tree_field = 0, 0, node, node, PRIMARY_TREE
     while length < len(path):
-        parent = _get_planned_parent(overlay, channel, child, tree_field)
-        link = _find_link(links, overlay.link_offsets, parent, child)
+        parent = get_planned_parent(overlay, channel, child, tree_field)
+        link = find_link(links, overlay.link_offsets, parent, child)
         is_granted = link != NO_LINK and _is_admitted(links[link], overlay.loads[link], parameters)
         for index in range(length):
             is_granted &= links[path[index]].target != parent
         if is_granted:
             path[length], length = link, length + 1
-            has_alternative = _get_planned_parent(overlay, channel, child, BACKUP_TREE) not in (NO_NODE, parent)
+            has_alternative = get_planned_parent(overlay, channel, child, BACKUP_TREE) not in (NO_NODE, parent)
             if child == fallback_node and not has_alternative:
                 fallback_length, fallback_node = length, parent
             child, tree_field = parent, PRIMARY_TREE
@@ -122,11 +122,11 @@ def _find_path(overlay: Overlay, channel: int, node: int, is_join: bool, path: N
             delay_ms = 0.0
             while child != parameters.origin and child != node:
                 parent = subscriptions[child].parent
-                row = links[_find_link(links, overlay.link_offsets, parent, child)]
+                row = links[find_link(links, overlay.link_offsets, parent, child)]
                 delay_ms, child = delay_ms + row.hop_delay_ms - row.queue_delay_ms, parent
             for link in path[:length][::-1]:
                 delay_ms += links[link].hop_delay_ms - links[link].queue_delay_ms
-                load = admission.add_load(_get_load(overlay.loads[link]), _get_load(parameters), 1)
+                load = admission.add_load(get_load(overlay.loads[link]), get_load(parameters), 1)
                 is_granted &= admission.is_within_delay_bound(links[link], load, delay_ms, parameters.delay_bound_ms)
             if child != node and (is_granted or not is_join):
                 return length
@@ -141,7 +141,7 @@ def _find_path(overlay: Overlay, channel: int, node: int, is_join: bool, path: N
 def _subscribe_path(overlay: Overlay, channel: int, path: NDArray[np.int64]) -> None:
     for link in path:
         source, target = overlay.links[link].source, overlay.links[link].target
-        _add_load(overlay.loads[link], overlay.channels[channel], 1)
+        add_channel_load(overlay.loads[link], overlay.channels[channel], 1)
         overlay.subscriptions[channel, target].parent = source
         overlay.subscriptions[channel, source].user_count += 1
 
@@ -150,8 +150,8 @@ def _subscribe_path(overlay: Overlay, channel: int, path: NDArray[np.int64]) -> 
 def _close_branch(overlay: Overlay, channel: int, parent: int, child: int) -> None:
     """Close one subscription, and those above it that have no other user."""
     while True:
-        link = _find_link(overlay.links, overlay.link_offsets, parent, child)
-        _add_load(overlay.loads[link], overlay.channels[channel], -1)
+        link = find_link(overlay.links, overlay.link_offsets, parent, child)
+        add_channel_load(overlay.loads[link], overlay.channels[channel], -1)
         subscription = overlay.subscriptions[channel, parent]
         subscription.user_count -= 1
         if subscription.user_count or parent == overlay.channels[channel].origin:
@@ -201,7 +201,7 @@ def _find_detours(overlay: Overlay, channels: NDArray[np.int64]) -> list[tuple[i
             if (
                 subscription.user_count
                 and node != overlay.channels[channel].origin
-                and subscription.parent != _get_planned_parent(overlay, channel, node, PRIMARY_TREE)
+                and subscription.parent != get_planned_parent(overlay, channel, node, PRIMARY_TREE)
             ):
                 detours.append((channel, node))
     return detours
@@ -246,11 +246,11 @@ def compute_join_requirements_kbps(overlay: Overlay, pairs: NDArray[np.int64]) -
         parameters, length = overlay.channels[channel], 0
         while node != parameters.origin and overlay.subscriptions[channel, node].user_count:
             parent = to_int(overlay.subscriptions[channel, node].parent)
-            path[length] = _find_link(overlay.links, overlay.link_offsets, parent, node)
+            path[length] = find_link(overlay.links, overlay.link_offsets, parent, node)
             node, length = parent, length + 1
         slack_ms = parameters.delay_bound_ms + admission.DELAY_TOLERANCE_MS
         for index in path[:length][::-1]:
-            link, load = overlay.links[index], _get_load(overlay.loads[index])
+            link, load = overlay.links[index], get_load(overlay.loads[index])
             slack_ms -= link.hop_delay_ms - link.queue_delay_ms
             if slack_ms < link.queue_delay_ms:
                 rate_kbps = size_link(*load, max(slack_ms, 0.0))
@@ -264,5 +264,5 @@ def compute_requirements_kbps(overlay: Overlay) -> NDArray[np.int64]:
     requirements_kbps = np.zeros(len(overlay.links), np.int64)
     for index, load in enumerate(overlay.loads):
         if load.channel_count:
-            requirements_kbps[index] = admission.compute_link_requirement_kbps(overlay.links[index], _get_load(load))
+            requirements_kbps[index] = admission.compute_link_requirement_kbps(overlay.links[index], get_load(load))
     return requirements_kbps
