@@ -19,33 +19,52 @@ def _assign_channels(
     origin_kbps: Floats,
     site_kbps: Floats,
     tolerance_kbps: float,
+    programs: Positions,
+    rendition_counts: Positions,
 ) -> None:
-    """Give each channel the lane that its sites load least, among those in which its origin has nearly the least."""
+    """Give each channel the lane that its sites load least, among those in which its origin has nearly the least.
+
+    Only the lanes with the fewest renditions of its program count. `rendition_counts` is by [program, lane].
+    """
     for channel_index in order:
         channel, shares = channels[channel_index], edge_shares[channel_index]
-        slot, min_kbps = channel.origin_slot, np.inf
+        slot, counts = channel.origin_slot, rendition_counts[programs[channel_index]]
+        min_count, min_kbps = len(channels), np.inf
         for lane in range(len(site_kbps)):
-            min_kbps = min(min_kbps, origin_kbps[slot, lane] if is_allowed[slot, lane] else np.inf)
+            if is_allowed[slot, lane] and (counts[lane], origin_kbps[slot, lane]) < (min_count, min_kbps):
+                min_count, min_kbps = counts[lane], origin_kbps[slot, lane]
         best_key = np.inf, np.inf
         for lane in range(len(site_kbps)):
-            if is_allowed[slot, lane] and origin_kbps[slot, lane] <= min_kbps + tolerance_kbps:
+            is_light = counts[lane] == min_count and origin_kbps[slot, lane] <= min_kbps + tolerance_kbps
+            if is_allowed[slot, lane] and is_light:
                 cost = 0.0
                 for site in range(len(shares)):
                     cost += site_weights[site] * shares[site] * site_kbps[lane, site]
                 if (cost, origin_kbps[slot, lane]) < best_key:
                     channel.lane, best_key = lane, (cost, origin_kbps[slot, lane])
         origin_kbps[slot, channel.lane] += channel.rate_kbps
+        counts[channel.lane] += 1
         for site in range(len(shares)):
             site_kbps[channel.lane, site] += shares[site] * channel.rate_kbps
+
+
+def _index_programs(network: Network) -> Positions:
+    """Return the index of each channel's program. A channel without one has an index of its own."""
+    indexes: dict[str | int, int] = {}
+    keys = (channel.program or index for index, channel in enumerate(network.topology.channels))
+    return np.array([indexes.setdefault(key, len(indexes)) for key in keys], np.int64)
 
 
 def assign_lanes(network: Network, demand: LaneDemand, lane_count: int, origin_lane_counts: Positions) -> None:
     """Write each channel's `lane`. The failure spare is for the largest lane, so all should be equal everywhere.
 
     An origin gets consecutive lanes, which have different gateways even in a small site. The origins of one site
-    follow each other, so the trunks below that site carry all lanes.
+    follow each other, so the trunks below that site carry all lanes. The renditions of a program peak together, so
+    they get different lanes, and each link carries independent streams.
     """
-    state = network.state
+    state, programs = network.state, _index_programs(network)
+    origin_lane_counts, min_counts = origin_lane_counts.copy(), np.bincount(programs)[programs].clip(max=lane_count)
+    np.maximum.at(origin_lane_counts, state.channels["origin_slot"], min_counts)
     slots = np.argsort(state.nodes["site"][network.origins], kind="stable")
     first_lanes = np.empty_like(origin_lane_counts)
     first_lanes[slots] = np.cumsum(origin_lane_counts[slots]) - origin_lane_counts[slots]
@@ -53,9 +72,8 @@ def assign_lanes(network: Network, demand: LaneDemand, lane_count: int, origin_l
     site_sizes = np.diff(state.site_offsets).astype(np.float64)
     order = np.lexsort((-demand.channel_kbps, -(demand.edge_shares @ site_sizes.astype(np.float32))))
     sums = np.zeros(is_allowed.shape), np.zeros((lane_count, len(site_sizes)))
-    _assign_channels(
-        state.channels, order, demand.edge_shares, site_sizes, is_allowed, *sums, demand.channel_kbps.max(initial=0)
-    )
+    tables = demand.channel_kbps.max(initial=0), programs, np.zeros((len(programs), lane_count), np.int64)
+    _assign_channels(state.channels, order, demand.edge_shares, site_sizes, is_allowed, *sums, *tables)
 
 
 def assign_added_channels(network: Network, first_channel: int, lane_count: int) -> None:
