@@ -65,6 +65,11 @@ class LinkModel:
         """Return the requirements. A mean below one channel's stands for the probability of one channel."""
         return np.asarray(np.interp(mean_kbps, self._mean_kbps, self._required_kbps))
 
+    def size_primary_links(self, mean_kbps: Any) -> Floats:
+        """Return the reservations of links with traffic. Scene headroom is about one channel's burst headroom."""
+        scene_share = self.size_links(self.channel_kbps) / self.channel_kbps - 1
+        return np.asarray(self.size_links(mean_kbps) + scene_share * np.minimum(mean_kbps, self.channel_kbps))
+
     def size_spare(self, mean_kbps: Any, lane_counts: Any) -> Floats:
         """Return the failure spare for traffic that `lane_counts` relays share."""
         lane_kbps = mean_kbps / lane_counts
@@ -109,7 +114,7 @@ class LaneCosts:
     def count_origin_lanes(self, lane_count: int) -> NDArray[np.int64]:
         """Return the cheapest number of lanes for each origin, whose channels alone fill its links."""
         counts, rates_kbps = np.arange(1, lane_count + 1)[:, None], self._origin_kbps
-        costs = counts * self.model.size_links(rates_kbps / counts)
+        costs = counts * self.model.size_primary_links(rates_kbps / counts)
         costs += self._is_protected * self.model.size_spare(rates_kbps, counts)
         min_counts = np.ceil(_MIN_ORIGIN_COVERAGE * lane_count * rates_kbps / max(rates_kbps.sum(), 1) - 0.25)
         return np.asarray(np.maximum(costs.argmin(axis=0) + 1, min_counts.clip(max=lane_count)), np.int64)
@@ -166,12 +171,14 @@ class LaneCosts:
         counts, model, lane_kbps = self.count_origin_lanes(lane_count), self.model, self._origin_lane_kbps
         if not is_assigned:
             return self._is_protected * model.size_spare(self._origin_kbps / counts + model.channel_kbps, 1).sum(), 0.0
-        excess_kbps = model.size_links(lane_kbps).sum() - counts @ model.size_links(self._origin_kbps / counts)
+        excess_kbps = model.size_primary_links(lane_kbps).sum() - counts @ model.size_primary_links(
+            self._origin_kbps / counts
+        )
         return self._is_protected * model.size_spare(lane_kbps.max(axis=1), 1).sum(), excess_kbps
 
     def _compute_trunk_cost(self, lane_count: int, trunk_kbps: Floats, divisors: Floats) -> float:
         trunks, model, link_counts = self._network.trunks, self.model, self.count_trunk_links(lane_count)
-        cost = trunks["price"] @ (link_counts * model.size_links(trunk_kbps / link_counts))
+        cost = trunks["price"] @ (link_counts * model.size_primary_links(trunk_kbps / link_counts))
         if self._is_protected:
             # The standby plane pools the spare of all trunks into a site.
             site_costs = np.bincount(
@@ -189,7 +196,7 @@ class LaneCosts:
     def _compute_local_cost(self, lane_count: int, divisors: Floats) -> float:
         network, sites = self._network, self._network.state.nodes["site"]
         gateway_counts = self._relay_counts.clip(1, lane_count)
-        link_kbps = self.model.size_links(self._edge_kbps / gateway_counts[sites])
+        link_kbps = self.model.size_primary_links(self._edge_kbps / gateway_counts[sites])
         site_kbps = gateway_counts * self._add_feeds(network.sum_by_site(link_kbps), gateway_counts)
         if self._is_protected:
             spare_kbps = self.model.size_spare(self._edge_kbps, divisors[sites])

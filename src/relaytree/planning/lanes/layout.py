@@ -29,6 +29,9 @@ _SEARCH_INTERVAL = 10
 # The estimated saving, as a share of the bill, that justifies other trunks or another number of lanes. Every channel
 # then moves at once, because a gradual change would pay for the thin links of both backbones.
 _MIN_REARRANGEMENT_GAIN = 0.03
+# The standby trees avoid the primary trees' trunks if the mean site receives at most this many channels. With more, the
+# spare for one edge carries about a tenth of a cut trunk's channels, so an epoch or a bypass repairs the cut anyway.
+_MAX_DISJOINT_CHANNEL_COUNT = 300
 
 
 class LaneLayout:
@@ -47,6 +50,7 @@ class LaneLayout:
         self._is_enabled = strategy.has_lanes and not strategy.is_relay_hashed
         self._backbone = self._create_plain_backbone(0)
         self._is_followed = self._is_demand_assumed = False
+        self._is_disjoint = True
         self._pair_count = self._full_plan_pair_count = 0
         self._overhead, self._searched_scales = 0.0, np.full(2, np.inf)
         self.floor_share = 0.0  # Of a link's mean rate: what relays hold for `LinkFloors.common_share`.
@@ -60,8 +64,8 @@ class LaneLayout:
 
     @property
     def trunk_shares(self) -> Floats:
-        """The expected `SiteTraffic.trunk_shares` of the primary trees; empty if they are not known yet."""
-        return self._backbone.traffic.trunk_shares
+        """The `SiteTraffic.trunk_shares` that the standby trees should avoid; empty if they are not known yet."""
+        return self._backbone.traffic.trunk_shares * self._is_disjoint
 
     def is_update_due(self, pair_count: int, has_new_descriptors: bool) -> bool:
         """Return whether the demand or its variability has grown so much that `update_layout` should not wait."""
@@ -80,6 +84,8 @@ class LaneLayout:
         self._pair_count, self._overhead = pair_count, self._compute_overhead()
         demand = sum_lane_demand(network, self._is_demand_assumed)
         costs = LaneCosts(network, demand, self._settings.protection != Protection.NONE)
+        site_counts = demand.site_probabilities.sum(axis=0)
+        self._is_disjoint = bool(site_counts.sum() <= _MAX_DISJOINT_CHANNEL_COUNT * np.count_nonzero(site_counts))
         threshold = _STOP_OVERHEAD if self._is_followed else _START_OVERHEAD
         is_followed = self._is_enabled and costs.model.compute_unlaned_overhead() > threshold
         is_rearranged, self._is_followed = is_first or is_followed != self._is_followed, is_followed

@@ -12,7 +12,7 @@ from relaytree.planning.tables.state import RESERVE_RELAY, STANDBY, State
 
 # A local tree is built for the first utilization of its relays' egress, and again when one exceeds the second. It loses
 # a relay when the others would stay below the third. The rest of an egress is for busy scenes, joins, moves and replay.
-TARGET_UTILIZATION, _MAX_UTILIZATION, _MERGE_UTILIZATION = 0.72, 0.82, 0.6
+TARGET_UTILIZATION, _MAX_UTILIZATION, _MERGE_UTILIZATION = 0.79, 0.87, 0.66
 # A node relays a lane only if it can send this multiple of what it receives, or if no node of its site can.
 _MIN_FAN_OUT = 2.0
 

@@ -126,6 +126,6 @@ class BackboneSearch:
         """Return the price factors for trunks with these mean rates, with `share` of their burst headroom."""
         costs = self._costs
         link_kbps = (trunk_kbps / costs.count_trunk_links(lane_count)).clip(costs.model.channel_kbps)
-        burst_factors = 1 + share * (costs.model.size_links(link_kbps) / link_kbps - 1)
+        burst_factors = 1 + share * (costs.model.size_primary_links(link_kbps) / link_kbps - 1)
         excess_counts = (costs.compute_failure_shares(lane_count) * lane_count - 1)[self._graph.sources]
         return np.asarray(burst_factors * (1 + _TRANSIT_WEIGHT * excess_counts * ~costs.is_origin_trunk))
