@@ -4,6 +4,7 @@ import dataclasses
 import functools
 import itertools
 
+import msgspec
 import numpy as np
 import pytest
 
@@ -182,3 +183,15 @@ def test_no_relay_has_a_fifth_of_the_pairs_below_it() -> None:
     pairs = scenario.get_demand_at(0)[["channel", "edge"]].tolist()
     paths = EngineDriver(create_video_plan(scenario.topology), pairs).settle(0).paths.values()
     assert np.bincount([node for path in paths for node in path[1:-1]]).max() < 0.2 * len(pairs)
+
+
+def test_renditions_of_a_program_share_no_link() -> None:
+    channels = [
+        msgspec.structs.replace(create_channel(index, 1000 * 2 ** (index // 100)), program=f"program-{index % 100}")
+        for index in range(300)
+    ]
+    topology = create_topology([8, 8], [create_trunk(0, 1), create_trunk(1, 2)], channels)
+    driver = EngineDriver(topology, [(channel, edge) for channel in range(300) for edge in (8, 16)])
+    driver.engine.set_descriptors(create_video_descriptors(topology))
+    for link_channels in driver.settle(0).link_channels.values():
+        assert len({channel % 100 for channel in link_channels}) == len(link_channels)

@@ -71,9 +71,20 @@ def assign_lanes(network: Network, demand: LaneDemand, lane_count: int, origin_l
     is_allowed = (np.arange(lane_count) - first_lanes[:, None]) % lane_count < origin_lane_counts[:, None]
     site_sizes = np.diff(state.site_offsets).astype(np.float64)
     order = np.lexsort((-demand.channel_kbps, -(demand.edge_shares @ site_sizes.astype(np.float32))))
-    sums = np.zeros(is_allowed.shape), np.zeros((lane_count, len(site_sizes)))
-    tables = demand.channel_kbps.max(initial=0), programs, np.zeros((len(programs), lane_count), np.int64)
-    _assign_channels(state.channels, order, demand.edge_shares, site_sizes, is_allowed, *sums, *tables)
+    origin_kbps, site_kbps = np.zeros(is_allowed.shape), np.zeros((lane_count, len(site_sizes)))
+    tolerance_kbps, counts = demand.channel_kbps.max(initial=0), np.zeros((len(programs), lane_count), np.int64)
+    _assign_channels(
+        state.channels,
+        order,
+        demand.edge_shares,
+        site_sizes,
+        is_allowed,
+        origin_kbps,
+        site_kbps,
+        tolerance_kbps,
+        programs,
+        counts,
+    )
 
 
 def assign_added_channels(network: Network, first_channel: int, lane_count: int) -> None:
