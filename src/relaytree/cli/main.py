@@ -30,6 +30,7 @@ COMMAND_SUMMARIES = {
     },
     "Deploy": {
         "init": "Create a cluster's identity, tokens and certificates.",
+        "compile": "Compile after an installation, so that a first start is quick.",
         "planner": "Run one planner replica.",
         "frontend": "Run one frontend, which connects nodes to the planners.",
         "node": "Run one origin or edge.",
