@@ -20,6 +20,8 @@ MAX_SUSPICION_EXTENSION_S = RECOVERY_BOUND_S / 4
 # For the answer to `Subscribe`, and the silence after which a child closes the connection.
 PARENT_TIMEOUT_S = RECOVERY_BOUND_S / 2
 PING_INTERVAL_S = PARENT_TIMEOUT_S
+# On a sparse link, pings and their answers would otherwise be a third of the messages. Its parent waits longer too.
+SPARSE_PING_DELAY_S = 1.5 * PING_INTERVAL_S
 # For the answer to `Prepare`, and the silence after which a parent closes the connection.
 CHILD_TIMEOUT_S = PREPARE_TIMEOUT_S = 3 * PING_INTERVAL_S
 # The same silence on a link with a limit of 0. A repair may wait for the release of its reservation.

@@ -15,20 +15,22 @@ _EARLIEST_SHARE = 0.7
 
 
 class CheckSchedule:
-    __slots__ = ("deadline_s", "earliest_time_s")
+    __slots__ = ("deadline_s", "earliest_time_s", "is_settled")
 
     def __init__(self) -> None:
         self.earliest_time_s = self.deadline_s = math.inf
+        self.is_settled = True  # Nothing waits or is being measured, and every link in use is sparse.
 
     def request_check(self, now_s: float) -> None:
         """Call this after an event that can give a part of the check an earlier deadline than it has returned."""
+        self.is_settled = False
         if self.deadline_s > now_s + CHECK_INTERVAL_S:
             earliest_time_s = self.earliest_time_s
-            self.set_deadline(now_s + CHECK_INTERVAL_S, now_s)
+            self.set_deadline(now_s, now_s)
             self.earliest_time_s = min(self.earliest_time_s, earliest_time_s)
 
     def set_deadline(self, deadline_s: float, now_s: float) -> None:
         """Call this after a check. A deadline of `now_s` asks for the next one after `CHECK_INTERVAL_S`."""
-        interval_s = max(deadline_s - now_s, CHECK_INTERVAL_S)
+        self.is_settled, interval_s = deadline_s > now_s, max(deadline_s - now_s, CHECK_INTERVAL_S)
         self.earliest_time_s = now_s + _EARLIEST_SHARE * interval_s
         self.deadline_s = now_s + interval_s

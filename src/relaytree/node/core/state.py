@@ -553,6 +553,7 @@ class NodeState:
         self.epoch_time_s = -math.inf  # When the latest epoch was adopted.
         self.awaited_epoch = 0  # The latest that a child has named.
         self.checks = CheckSchedule()
+        self.leaf_tick_s = 0.0  # How long the driver may leave sparse links unread. See `io.tick`.
         self.counters = NodeCounters()
         self.is_draining = False
         self.has_leader = True  # A planner that can save epochs receives the node's reports.
@@ -654,10 +655,13 @@ class NodeState:
 
     def create_heartbeat(self, link: OutgoingLink, ping_time_ms: int | None = None) -> bytes:
         now_s = self.clock()
-        link.heartbeat_time_s = now_s + HEARTBEAT_INTERVAL_S - now_s % HEARTBEAT_INTERVAL_S
         wait_ms = int(1000 * min(link.shaper.compute_token_wait_s(now_s), CHILD_TIMEOUT_S))
         # Every path to a channel starts at its origin, so leaving a slow origin gains nothing.
         is_slow = self.overload.is_slow(now_s) and self.plan.directory.nodes[self.plan.index].role == "edge"
+        if link.heartbeats.is_sparse and not (is_slow or link.shaper.has_backlog):
+            link.heartbeat_time_s = now_s + PING_INTERVAL_S  # The answers to pings suffice to measure its delay.
+        else:
+            link.heartbeat_time_s = now_s + HEARTBEAT_INTERVAL_S - now_s % HEARTBEAT_INTERVAL_S
         fields = link.heartbeats.is_sparse, int(1000 * now_s), wait_ms, is_slow
         return encode_message(Heartbeat(*fields, ping_time_ms))
 

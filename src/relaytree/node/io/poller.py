@@ -55,8 +55,9 @@ class Poller:
         self._timer: asyncio.Handle | None = None
         self._timer_time_s = math.inf
         self._next_poll_time_s = 0.0  # The earliest that the rate limit allows.
+        self._request_time_s = 0.0  # The same for `schedule_poll`, which waits for no sparse node's tick.
         self._ticks = TickController()
-        self._cpu_time_s = 0.0  # At the end of the previous poll.
+        self._cpu_time_s: float | None = None  # At the end of the previous poll, unless the core was settled.
         self._request_count = 0  # Calls of `schedule_poll` since the previous poll.
         self._is_watching = False
         self._is_closed = False
@@ -75,8 +76,8 @@ class Poller:
 
     def schedule_poll(self) -> None:
         self._request_count += 1
-        if self._timer_time_s > self._next_poll_time_s and not self._is_closed:
-            self._set_timer(self._next_poll_time_s)
+        if self._timer_time_s > self._request_time_s and not self._is_closed:
+            self._set_timer(self._request_time_s)
 
     def close(self) -> None:
         self._is_closed = True
@@ -92,39 +93,55 @@ class Poller:
         self._poll_connections()
 
     def _poll_connections(self) -> None:
-        now_s, overload = self._core.observe_time(), self._core.state.overload
+        core, now_s = self._core, self._core.observe_time()
         if now_s >= self._ticks.adjustment_time_s:
-            self._ticks.adjust_tick(now_s, *read_scheduler_times_ns())
-            overload.record_host_load(self._ticks.was_host_saturated, now_s)
-            overload.record_cpu_time(time.thread_time() - self.deferrable_cpu_time_s, now_s)
-            self._arena.release_idle_blocks(now_s)
+            self._measure_load(now_s)
         has_events = self._handle_events(now_s)
         if time.monotonic() > now_s + SUSPICION_TIMEOUT_S:  # The process was paused, and children may have left.
-            self._handle_events(self._core.observe_time())
-        deadline_s = self._core.process_events()
-        # The CPU time since the previous poll includes the writes to viewers, which follow each poll.
-        previous_cpu_time_s, self._cpu_time_s = self._cpu_time_s, time.thread_time()
-        tick_s = self._ticks.compute_tick_s(max(time.monotonic() - now_s, self._cpu_time_s - previous_cpu_time_s))
-        if tick_s > MIN_TICK_S and (self._core.is_awaiting_answer() or self._core.is_awaiting_tokens()):
-            tick_s = MIN_TICK_S
-        tick_s = self._ticks.extend_busy_tick_s(tick_s, self._cpu_time_s - previous_cpu_time_s)
-        # A full socket holds only `UNSENT_DURATION_S` of its link's rate, so a long tick would cap that rate.
-        links = self._core.state.active_outgoing_links
-        if tick_s > EXTENDED_TICK_S and any(link.shaper.is_socket_limited(now_s) for link in links):
-            tick_s = MIN_TICK_S
+            self._handle_events(core.observe_time())
+        deadline_s = core.process_events()
+        if core.state.checks.is_settled and not core.state.channel_deadlines_s:
+            tick_s, self._cpu_time_s = self._ticks.tick_s, None
+            max_tick_s = self._ticks.relay_tick_s if core.state.active_outgoing_links else self._ticks.leaf_tick_s
+        else:
+            tick_s = max_tick_s = self._compute_tick_s(now_s)
         is_ticking, request_count, self._request_count = False, self._request_count, 0
         if has_events or request_count:
-            self._next_poll_time_s = max(self._next_poll_time_s, now_s - POLL_BURST_COUNT * tick_s) + tick_s
+            self._next_poll_time_s = max(self._next_poll_time_s, now_s - POLL_BURST_COUNT * max_tick_s) + max_tick_s
             is_ticking = self._next_poll_time_s > now_s or not self._is_watching
-        self._set_watching(not is_ticking)
+        if is_ticking == self._is_watching:
+            self._set_watching(not is_ticking)
         if is_ticking:
-            self._next_poll_time_s = now_s + tick_s
-            if request_count >= MIN_BATCHED_FRAME_COUNT and self._is_origin():
-                self._sleep_until_next_poll()
-            else:
-                self._set_timer(self._next_poll_time_s)
+            self._next_poll_time_s = max(now_s + tick_s, min(now_s + max_tick_s, deadline_s))
+        self._request_time_s = min(self._next_poll_time_s, now_s + tick_s)
+        if is_ticking and request_count >= MIN_BATCHED_FRAME_COUNT and self._is_origin():
+            self._sleep_until_next_poll()
+        elif is_ticking:
+            self._set_timer(self._next_poll_time_s)
         elif (deadline_s := max(deadline_s, now_s + tick_s)) != self._timer_time_s:
             self._set_timer(deadline_s)
+
+    def _measure_load(self, now_s: float) -> None:
+        node = self._core.state
+        self._ticks.adjust_tick(now_s, *read_scheduler_times_ns())
+        node.leaf_tick_s = self._ticks.leaf_tick_s
+        node.overload.record_host_load(self._ticks.was_host_saturated, now_s)
+        node.overload.record_cpu_time(time.thread_time() - self.deferrable_cpu_time_s, now_s)
+        self._arena.release_idle_blocks(now_s)
+
+    def _compute_tick_s(self, poll_time_s: float) -> float:
+        # The CPU time since the previous poll includes the writes to viewers, which follow each poll.
+        previous_cpu_time_s, self._cpu_time_s = self._cpu_time_s, time.thread_time()
+        cpu_duration_s = 0.0 if previous_cpu_time_s is None else self._cpu_time_s - previous_cpu_time_s
+        tick_s = self._ticks.compute_tick_s(max(time.monotonic() - poll_time_s, cpu_duration_s))
+        if tick_s > MIN_TICK_S and (self._core.is_awaiting_answer() or self._core.is_awaiting_tokens()):
+            tick_s = MIN_TICK_S
+        tick_s = self._ticks.extend_busy_tick_s(tick_s, cpu_duration_s)
+        # A full socket holds only `UNSENT_DURATION_S` of its link's rate, so a long tick would cap that rate.
+        links = self._core.state.active_outgoing_links
+        if tick_s > EXTENDED_TICK_S and any(link.shaper.is_socket_limited(poll_time_s) for link in links):
+            return MIN_TICK_S
+        return tick_s
 
     def _is_origin(self) -> bool:
         plan = self._core.plan

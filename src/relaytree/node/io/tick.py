@@ -6,6 +6,10 @@ longer tick therefore costs less delay than the run queue that it avoids. See jo
 
 MIN_TICK_S = 0.005
 MAX_TICK_S = 0.025
+# A node with only settled, sparse links has longer limits. A leaf delays a frame only once, so it gets its own whenever
+# the tick grows. A relay gets its own only while it waits for this multiple of its time on a CPU.
+MAX_LEAF_TICK_S, MAX_RELAY_TICK_S = 0.065, 0.045
+RELAY_WAIT_RATIO = 2.5
 # A frame waits for the next poll, and then for that poll's work. The shortest tick is extended, up to the first of
 # these durations, as far as the sum stays within the second.
 EXTENDED_TICK_S = 0.006
@@ -35,7 +39,7 @@ def read_scheduler_times_ns(pid: int | str = "self") -> tuple[int, int]:
 
 class TickController:
     def __init__(self) -> None:
-        self.tick_s = MIN_TICK_S
+        self.tick_s = self.leaf_tick_s = self.relay_tick_s = MIN_TICK_S
         self.adjustment_time_s = self._previous_cpu_duration_s = 0.0
         self._run_time_ns = self._wait_time_ns = 0
         self.was_host_saturated = False  # Between the latest two adjustments.
@@ -60,5 +64,9 @@ class TickController:
             self.tick_s = min(MAX_TICK_S, self.tick_s * GROWTH_FACTOR)
         elif wait_duration_ns < LOW_WAIT_RATIO * run_duration_ns:
             self.tick_s = max(MIN_TICK_S, self.tick_s * DECAY_FACTOR)
+        growth_share = (self.tick_s - MIN_TICK_S) / (MAX_TICK_S - MIN_TICK_S)
+        self.leaf_tick_s = MIN_TICK_S + growth_share * (MAX_LEAF_TICK_S - MIN_TICK_S)
+        factor = GROWTH_FACTOR if wait_duration_ns > RELAY_WAIT_RATIO * run_duration_ns else DECAY_FACTOR
+        self.relay_tick_s = min(max(self.tick_s, self.relay_tick_s * factor), MAX_RELAY_TICK_S)
         self._run_time_ns, self._wait_time_ns = run_time_ns, wait_time_ns
         self.adjustment_time_s = now_s + ADJUSTMENT_INTERVAL_S

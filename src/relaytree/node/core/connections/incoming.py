@@ -6,7 +6,7 @@ from collections.abc import Iterable, Sequence
 from relaytree.model.refusal import Refusal
 from relaytree.node.core.forwarding import clock_notices, frames, stale_frames
 from relaytree.node.core.links.shaper import TOKEN_WAIT_DURATION_S, Connection
-from relaytree.node.core.state import IncomingLink, NodeState, Phase
+from relaytree.node.core.state import ROUND_TRIP_SAMPLE_COUNT, IncomingLink, NodeState, Phase
 from relaytree.node.core.subscriptions import moves
 from relaytree.node.core.subscriptions.upstream import UpstreamManager
 from relaytree.node.core.wire import (
@@ -29,6 +29,7 @@ from relaytree.node.timing import (
     PARENT_TIMEOUT_S,
     PING_INTERVAL_S,
     RECOVERY_BOUND_S,
+    SPARSE_PING_DELAY_S,
     SUSPICION_TIMEOUT_S,
 )
 
@@ -178,6 +179,10 @@ class IncomingLinkManager:
             node.checks.request_check(now_s)
         link.is_probed, link.is_source_slow = False, heartbeat.is_slow
         link.extra_silence_s = KEEPALIVE_INTERVAL_S if heartbeat.is_sparse else 0.0
+        if heartbeat.token_wait_ms:
+            link.bottleneck.record_token_wait(now_s)
+        if heartbeat.is_sparse:  # A wait for this node's tick is no more the link's delay than one for tokens.
+            heartbeat.token_wait_ms += int(1000 * node.leaf_tick_s)
         link.lag.record_heartbeat(heartbeat, link.received_size, now_s <= node.overload.stall_end_s, now_s)
         link.delay.record_heartbeat(heartbeat, now_s)
         if heartbeat.is_slow or link.lag.is_heartbeat_late:
@@ -186,8 +191,6 @@ class IncomingLinkManager:
         if link.clock.record_heartbeat(heartbeat, now_s):
             for upstream in link.upstreams.values():
                 clock_notices.adopt_parent_offsets(node, upstream)
-        if heartbeat.token_wait_ms:
-            link.bottleneck.record_token_wait(now_s)
         if heartbeat.is_slow and not node.overload.is_shortage_widespread(now_s):
             node.avoid_link(link, RECOVERY_BOUND_S)
         if heartbeat.ping_time_ms is not None:
@@ -311,12 +314,13 @@ class IncomingLinkManager:
                 continue
             suspicion_time_s = link.receive_time_s + link.extra_silence_s + timeout_s if expects_data else math.inf
             is_settled = link.extra_silence_s and suspicion_time_s >= now_s and not link.is_source_slow
-            if is_settled and link.ping_time_s <= now_s + _PING_ADVANCE_S:
-                link.ping_time_s = now_s
-            if suspicion_time_s < now_s or link.ping_time_s <= now_s:
+            ping_time_s = link.ping_time_s + (SPARSE_PING_DELAY_S if is_settled and _is_ping_optional(link) else 0.0)
+            if suspicion_time_s < now_s or ping_time_s <= now_s + (_PING_ADVANCE_S if is_settled else 0.0):
+                if is_settled:
+                    link.ping_time_s = now_s
                 self._check_link(link, now_s, is_silent=suspicion_time_s < now_s)
-            link_deadline_s = min(suspicion_time_s + CHECK_INTERVAL_S / 2, link.ping_time_s) if is_settled else now_s
-            deadline_s = min(deadline_s, link_deadline_s)
+                ping_time_s = link.ping_time_s
+            deadline_s = min(deadline_s, suspicion_time_s + CHECK_INTERVAL_S / 2, ping_time_s) if is_settled else now_s
             if link.delay.update_excess(link.row.fixed_delay_ms, link.min_round_trip_ms):
                 node.report_callback()
                 for upstream in link.upstreams.values():
@@ -343,3 +347,9 @@ class IncomingLinkManager:
         elif link.ping_time_s <= now_s:
             link.outbox += node.create_ping(link)
             node.pending_outboxes[link] = None
+
+
+def _is_ping_optional(link: IncomingLink) -> bool:
+    """Return whether the link's delay is measured, and as planned."""
+    round_trips_ms = link.round_trips_ms
+    return len(round_trips_ms) == ROUND_TRIP_SAMPLE_COUNT and round_trips_ms[-1] < 2 * link.row.fixed_delay_ms

@@ -15,7 +15,13 @@ from relaytree.node.core.wire import (
     decode_child_message,
 )
 from relaytree.node.interface import Buffer
-from relaytree.node.timing import CHECK_INTERVAL_S, CHILD_TIMEOUT_S, SUSPICION_TIMEOUT_S, UNPLANNED_CHILD_TIMEOUT_S
+from relaytree.node.timing import (
+    CHECK_INTERVAL_S,
+    CHILD_TIMEOUT_S,
+    SPARSE_PING_DELAY_S,
+    SUSPICION_TIMEOUT_S,
+    UNPLANNED_CHILD_TIMEOUT_S,
+)
 
 # Less than a suspicion, a verdict and a release take together.
 _MAX_READ_AGE_S = 2 * SUSPICION_TIMEOUT_S
@@ -88,7 +94,7 @@ class OutgoingLinkManager:
 
     def receive_from_target(self, link: OutgoingLink, data: Buffer, offset: int, end: int, now_s: float) -> None:
         """Handle the bytes `data[offset:end]`, which must never change. Raises `LinkProtocolError`."""
-        link.receive_time_s = now_s
+        link.receive_time_s = now_s + SPARSE_PING_DELAY_S if link.heartbeats.is_sparse else now_s
         if link not in self._node.active_outgoing_links:
             self._node.active_outgoing_links[link] = None
             self._node.checks.request_check(now_s)
@@ -162,7 +168,7 @@ class OutgoingLinkManager:
     def handle_own_stall(self, stall_s: float) -> None:
         now_s = self._node.clock()
         for link in self._node.active_outgoing_links:
-            link.receive_time_s = min(now_s, link.receive_time_s + stall_s)
+            link.receive_time_s = max(link.receive_time_s, min(now_s, link.receive_time_s + stall_s))
 
     def check_links(self, now_s: float) -> float:
         """Send heartbeats, detect silence and request rate for backlogs. Return the deadline of the next call."""

@@ -1,7 +1,8 @@
 """When an outgoing link with subscriptions sends a heartbeat. See journal/silent-failures.md.
 
 Frames count as heartbeats, so a link with video makes no write for one. A *sparse* link has only a few frames or
-keepalives per second. Its target is told to tolerate the pauses between them, so it sends none either.
+keepalives per second, or only channels of under ten frames per second. Its target is told to tolerate the pauses
+between them, so it sends none either.
 """
 
 import math
@@ -16,8 +17,6 @@ _DUE_PAUSE_S = HEARTBEAT_INTERVAL_S - 0.9 * CHECK_INTERVAL_S
 # Thresholds of the number of writes in `PING_INTERVAL_S`, without those for heartbeats.
 MAX_SPARSE_WRITE_COUNT = 7
 MIN_DENSE_WRITE_COUNT = 10
-# Channels with longer frame intervals than `HEARTBEAT_INTERVAL_S` fill each other's pauses only by chance.
-_SLOW_CHANNEL_FACTOR = 4
 
 
 class HeartbeatTimer:
@@ -34,13 +33,13 @@ class HeartbeatTimer:
 
     def start_window(self, shaper: Shaper, frame_rates: Iterable[float], now_s: float) -> None:
         """Call this after `window_end_s`, with the frame rates of the link's channels."""
-        if self._window_start_s > -math.inf:
+        # Channels with longer frame intervals than that of heartbeats fill each other's pauses only by chance.
+        is_sparse = max(frame_rates, default=math.inf) * HEARTBEAT_INTERVAL_S < 1
+        if not is_sparse and self._window_start_s > -math.inf:
             write_count = (shaper.write_count - self._write_count) * PING_INTERVAL_S / (now_s - self._window_start_s)
-            if not any(fps * HEARTBEAT_INTERVAL_S >= 1 for fps in frame_rates):
-                write_count /= _SLOW_CHANNEL_FACTOR
             is_sparse = round(write_count) <= (MIN_DENSE_WRITE_COUNT - 1 if self.is_sparse else MAX_SPARSE_WRITE_COUNT)
-            if is_sparse != self.is_sparse:
-                self.is_sparse, self._heartbeat_time_s = is_sparse, math.inf
+        if is_sparse != self.is_sparse:
+            self.is_sparse, self._heartbeat_time_s = is_sparse, math.inf
         self._window_start_s, self.window_end_s, self._write_count = now_s, now_s + PING_INTERVAL_S, shaper.write_count
 
     def is_heartbeat_due(self, shaper: Shaper, now_s: float) -> bool:

@@ -51,7 +51,8 @@ class LagMeter:
 
     def discard_heartbeat(self) -> None:
         """The link was idle or silent, so the time since its latest heartbeat is no lag."""
-        self._heartbeat_time_s, self._heartbeat_lag_s, self._heartbeat_size = math.inf, 0.0, 0
+        self._due_time_s = math.inf  # The first write after this time includes the next heartbeat.
+        self._heartbeat_lag_s, self._heartbeat_size = 0.0, 0
 
     def record_interruption(self, now_s: float) -> None:
         """The link or its receiver was stopped. The backlog waits for tokens, which the sender notices only later."""
@@ -59,7 +60,7 @@ class LagMeter:
         self._interruption_end_s = now_s + SUSPICION_TIMEOUT_S + HEARTBEAT_INTERVAL_S
 
     def record_own_stall(self, stall_s: float, now_s: float) -> None:
-        self._heartbeat_time_s += stall_s
+        self._due_time_s += stall_s
         if stall_s > MAX_LAG_S:
             self.record_interruption(now_s)
 
@@ -72,7 +73,8 @@ class LagMeter:
         if now_s - lag_s < self._interruption_end_s:
             lag_s = 0.0
         self._heartbeat_lag_s = min(lag_s, self._heartbeat_lag_s) if is_after_stall else lag_s
-        self._heartbeat_time_s, self._heartbeat_size = now_s, received_size
+        self._heartbeat_size = received_size
+        self._due_time_s = now_s + (PING_INTERVAL_S if heartbeat.is_sparse else HEARTBEAT_INTERVAL_S)
 
     def record_jitter(self) -> None:
         """Count the latest lag as normal for the path and the machines."""
@@ -96,7 +98,7 @@ class LagMeter:
             return 0.0
         # Bytes that arrive without a heartbeat between them were all queued within one heartbeat interval.
         max_token_wait_s = (received_size - self._heartbeat_size) * KBIT_PER_BYTE / max(rate_kbps, 1)
-        overdue_s = receive_time_s - self._heartbeat_time_s - HEARTBEAT_INTERVAL_S - max_token_wait_s
+        overdue_s = receive_time_s - self._due_time_s - max_token_wait_s
         lag_s = self.unfiltered_lag_s = self._heartbeat_lag_s + max(0.0, overdue_s)
         if self._partial_read_share > _SMOOTHING_FACTOR:
             factor = _SENSITIVE_JITTER_FACTOR if self.is_sensitive else _JITTER_FACTOR
