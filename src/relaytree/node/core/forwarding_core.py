@@ -9,7 +9,7 @@ from array import array
 from collections import deque
 from collections.abc import Callable, Mapping, Set
 
-from relaytree.model.node_plan import LINK_FORMAT, Link, NodePlan, NodeUpdate, StaleIndexes
+from relaytree.model.node_plan import NodePlan, NodeUpdate, StaleIndexes
 from relaytree.model.rate_requests import Purpose
 from relaytree.model.refusal import Refusal
 from relaytree.model.reports import NodeReport
@@ -320,7 +320,9 @@ class ForwardingCore:
         self._origin.handle_epoch(update)
         self.switchovers.handle_epoch(update.origin_assignments)
         node.due_spare_polls |= {channel: None for channel, poll in node.spare_polls.items() if poll.requested_kbps}
-        if self._is_report_due(update):
+        # The planner revokes an envelope that an unreported join cannot carry, and withdraws its refusal of one.
+        has_new_envelope = update.base_epoch is None or not node.channels.keys().isdisjoint(update.descriptors)
+        if update.links or has_new_envelope or update.refusals or plan.assignment_conflicts:
             node.report_callback()
         if update.links:
             node.checks.request_check(node.epoch_time_s)
@@ -368,18 +370,6 @@ class ForwardingCore:
                 node.changed_channels.pop(channel, None)
                 node.off_primary_channels.pop(channel, None)
                 node.channel_deadlines_s.pop(channel, None)
-
-    def _is_report_due(self, update: NodeUpdate) -> bool:
-        """Return whether the planner waits for the node's state in the epoch of `update`."""
-        node = self.state
-        # The planner revokes an envelope that an unreported join cannot carry, and withdraws its refusal of one.
-        if update.base_epoch is None or update.refusals or node.plan.assignment_conflicts:
-            return True
-        if not node.channels.keys().isdisjoint(update.descriptors):
-            return True
-        rows = map(Link._make, LINK_FORMAT.iter_unpack(update.links))
-        is_unsettled = node.off_primary_channels or node.changed_channels or self.links.outgoing.busy_links
-        return any(is_unsettled or row.limit_kbps < row.reserved_kbps for row in rows)
 
     def _select_affected_channels(self, update: NodeUpdate) -> list[Channel]:
         node, site = self.state, update.site
