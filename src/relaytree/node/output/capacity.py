@@ -31,7 +31,9 @@ _CAPACITY_TIMEOUT_S = RECOVERY_BOUND_S / 5
 _LONG_CAPACITY_TIMEOUT_S = 0.7 * RECOVERY_BOUND_S
 _MAX_SHORT_QUEUE_LENGTH = 16
 MIN_AVAILABLE_MEMORY_BYTES = 64 << 20
-_MEMORY_CHECK_INTERVAL_S = 0.25
+# Reading the available memory costs more than the rest of a report, so it waits for as long as a fast leak would take.
+_MIN_MEMORY_CHECK_INTERVAL_S, _MAX_MEMORY_CHECK_INTERVAL_S = 0.25, 10.0
+_MAX_MEMORY_GROWTH_BYTES_PER_S = 4 << 30
 # A viewer's own network congests only its socket. Above these shares of the streams, the cause is the edge's network.
 _FULL_CONGESTED_SHARE = 0.3
 _OVERLOADED_CONGESTED_SHARE = 0.5
@@ -87,7 +89,7 @@ class ViewerCapacity:
         self._rate_epoch: int | None = None  # The allocations have the rates of this epoch.
         self._allocations: dict[Allocation, None] = {}  # Oldest first.
         self._available_memory_bytes: int | None = None
-        self._memory_time_s = -math.inf
+        self._memory_check_time_s = -math.inf
         self._network_overload_time_s = -math.inf
         self._overloaded_mbps = self._relieved_mbps = 0.0  # The admitted rate before and after that overload.
         self._waiting_requests: dict[WorkerLoad, list[_WaitingRequest]] = {}  # Heaps.
@@ -356,8 +358,11 @@ class ViewerCapacity:
         ):
             if required_mbps > limit_mbps or limit_mbps <= 0:
                 return self._describe_full_rate(resource, required_mbps, limit_mbps)
-        if (now_s := time.monotonic()) > self._memory_time_s + _MEMORY_CHECK_INTERVAL_S:
-            self._available_memory_bytes, self._memory_time_s = read_available_memory_bytes(), now_s
+        if (now_s := time.monotonic()) > self._memory_check_time_s:
+            self._available_memory_bytes = read_available_memory_bytes()
+            interval_s = (self._available_memory_bytes or 0) / _MAX_MEMORY_GROWTH_BYTES_PER_S
+            interval_s = min(max(interval_s, _MIN_MEMORY_CHECK_INTERVAL_S), _MAX_MEMORY_CHECK_INTERVAL_S)
+            self._memory_check_time_s = now_s + interval_s
         if self._available_memory_bytes is not None and self._available_memory_bytes < MIN_AVAILABLE_MEMORY_BYTES:
             values = f"{MIN_AVAILABLE_MEMORY_BYTES >> 20} MiB required, {self._available_memory_bytes >> 20} MiB"
             return Refusal("capacity", f"memory of {self._plan.name}: {values} available")
