@@ -1,0 +1,106 @@
+"""The work of lightly loaded nodes, and their deadlines, on the virtual clock."""
+
+import math
+from collections import Counter
+
+import msgspec
+import pytest
+
+from relaytree.node.io import tick
+from relaytree.node.timing import AVOIDANCE_DURATION_S, CHILD_TIMEOUT_S, SPARSE_PING_DELAY_S
+from tests.support.forwarding.checks import DELAY_BOUND_S
+from tests.support.forwarding.overlay import DEFAULT_CHANNEL, Overlay
+
+RELAY, STANDBY, LEAF = 1, 2, 3
+PARENTS = {RELAY: (0, 0), STANDBY: (0, 0), LEAF: (RELAY, STANDBY)}
+LIMIT_KBPS = 20_000
+
+
+def start_overlay(channel_count, fps=5, seed=0):
+    channels = [
+        msgspec.structs.replace(DEFAULT_CHANNEL, name=f"channel-{index}", fps=fps) for index in range(channel_count)
+    ]
+    overlay = Overlay(LEAF + 1, channels, seed, max_delay_s=0.005)
+    overlay.set_plan([PARENTS] * channel_count, LIMIT_KBPS)
+    overlay.start_publishers()
+    overlay.network.run_for(1.0)
+    sinks = [overlay.add_viewer(LEAF, channel) for channel in range(channel_count)]
+    overlay.network.run_for(5.0)
+    return overlay, sinks
+
+
+def count_wake_ups(overlay, monkeypatch, duration_s):
+    counts = Counter()
+    for node in (STANDBY, LEAF):
+        core = overlay.get_process(node).core
+
+        def process_events(node=node, original=core.process_events):
+            counts[node] += 1
+            return original()
+
+        monkeypatch.setattr(core, "process_events", process_events)
+    overlay.network.run_for(duration_s)
+    return counts
+
+
+@pytest.mark.parametrize("channel_count", [1, 3])
+def test_leaf_wakes_up_for_little_more_than_its_frames_and_an_idle_standby_never(monkeypatch, channel_count):
+    overlay, sinks = start_overlay(channel_count)
+    # The network splits some reads at random, which starts the measurement of queues for a while.
+    monkeypatch.setattr(overlay.network.generator, "random", lambda: 0.5)
+    overlay.network.run_for(AVOIDANCE_DURATION_S + 1)
+    relay_link = overlay.get_process(RELAY).core.state.outgoing_links[LEAF]
+    write_count = relay_link.shaper.write_count
+    counts = count_wake_ups(overlay, monkeypatch, 20.0)
+    assert relay_link.shaper.write_count - write_count <= 20 * (5 * channel_count + 1)
+    assert counts[LEAF] <= 20 * (5 * channel_count + 3) and counts[STANDBY] == 0
+    assert all((sink.gaps, sink.refusal) == ([], None) and sink.max_delay_s < DELAY_BOUND_S for sink in sinks)
+
+
+@pytest.mark.parametrize("seed", range(5))
+@pytest.mark.parametrize(("fps", "max_silence_s"), [(5, 0.5), (30, 0.27)])
+def test_paused_parent_is_suspected_in_time(seed, fps, max_silence_s):
+    overlay, sinks = start_overlay(2, fps, seed)
+    overlay.network.run_for(overlay.generator.random())
+    counters = overlay.get_process(LEAF).core.state.counters
+    assert counters.suspicion_count == 0
+    overlay.network.pause_process(RELAY, 5.0)
+    overlay.network.run_for(max_silence_s)
+    assert counters.suspicion_count == 1
+    overlay.network.run_for(1.5)
+    assert overlay.get_parents(LEAF) == [STANDBY]
+    assert all(sink.refusal is None and sink.frame_time_s > overlay.network.now_s - DELAY_BOUND_S for sink in sinks)
+
+
+def test_parent_closes_the_sparse_link_of_a_silent_child():
+    overlay, _ = start_overlay(1)
+    overlay.network.pause_process(LEAF, 10.0)
+    overlay.network.run_for(CHILD_TIMEOUT_S + SPARSE_PING_DELAY_S + 0.1)
+    assert overlay.get_process(RELAY).core.count_child_subscriptions() == 0
+
+
+def test_parent_asks_for_the_epoch_that_a_move_names():
+    overlay, _ = start_overlay(1)
+    standby, report_times_s = overlay.get_process(STANDBY).core, []
+    standby.set_report_callback(lambda: report_times_s.append(overlay.network.now_s))
+    overlay.draw_adoption_delay_s = lambda node: 1.0 if node == STANDBY else 0.005
+    overlay.set_plan([PARENTS | {LEAF: (STANDBY, RELAY)}], LIMIT_KBPS)
+    overlay.network.run_for(0.1)
+    assert report_times_s and standby.create_report(is_snapshot=False).is_awaiting_epoch
+    overlay.network.run_for(1.0)
+    assert not standby.create_report(is_snapshot=False).is_awaiting_epoch
+
+
+@pytest.mark.parametrize(
+    ("wait_ratio", "expected_ticks_s"),
+    [
+        (0.1, (tick.MIN_TICK_S, tick.MIN_TICK_S)),
+        (1.0, (tick.MAX_LEAF_TICK_S, tick.MAX_TICK_S)),
+        (5.0, (tick.MAX_LEAF_TICK_S, tick.MAX_RELAY_TICK_S)),
+    ],
+)
+def test_sparse_nodes_batch_for_longer_only_on_a_busy_host(wait_ratio, expected_ticks_s):
+    controller = tick.TickController()
+    for index in range(30):
+        controller.adjust_tick(0.0, 1000 * index, math.floor(1000 * index * wait_ratio))
+    assert (controller.leaf_tick_s, controller.relay_tick_s) == pytest.approx(expected_ticks_s)
