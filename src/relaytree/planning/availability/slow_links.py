@@ -10,6 +10,7 @@ from numpy.typing import NDArray
 
 from relaytree.model.control_messages import REPORT_INTERVAL_S
 from relaytree.model.reports import NodeReport
+from relaytree.planning.availability.confirmations import ConfirmationTimers, LinkKey
 from relaytree.planning.availability.dead_links import DeadLinks
 from relaytree.planning.tables.network import Network
 from relaytree.planning.tables.saved_state import SavedRetention, SavedState
@@ -58,20 +59,32 @@ class _Retention(NamedTuple):
     expiry_s: float
 
 
+def _replace_entry(sources_by_target: dict[int, set[int]], target: int, sources: set[int]) -> set[int]:
+    """Store `sources` unless it is empty, and return the previous ones."""
+    old_sources = sources_by_target.pop(target, set())
+    if sources:
+        sources_by_target[target] = sources
+    return old_sources
+
+
 class SlowLinks:
     """Writes `extra_delay_ms` of the links and `delay_ms` of the trunks."""
 
     def __init__(self, network: Network, saved_state: SavedState) -> None:
         self._network, self.dead_links = network, DeadLinks(network)
         self._trunk_delays_ms = network.trunks["delay_ms"].copy()
-        self._reports: dict[int, dict[int, float]] = {}  # By target, then by source: the excess in ms.
-        # A link that lags has the excess 0: its queue would grow to any delay that the plan allowed for.
-        # A node that reports its own overload is the source and the target of a key.
-        self._first_times_s: dict[tuple[int, int], float] = {}
+        self._excesses_ms: dict[int, dict[int, float]] = {}  # By target, then by source, until their confirmation.
+        self._delay_timers = ConfirmationTimers(CONFIRMATION_TIME_S)
+        # A lag gives no delay, because its queue would grow to any delay that the plan allowed for.
+        self._lag_timers = ConfirmationTimers(SHORTAGE_CONFIRMATION_TIME_S)
+        self._sender_timers = ConfirmationTimers(SENDER_CONFIRMATION_TIME_S)
+        # A node that reports its own overload is the source and the target of a key. It reports that for some time
+        # after one short event, and its children leave it by themselves.
+        self._node_timers = ConfirmationTimers(CONFIRMATION_TIME_S)
+        self._shortage_timers = self._lag_timers, self._sender_timers, self._node_timers
         self._lagging_sources: dict[int, set[int]] = {}  # By target, also after their confirmation.
         self._short_sources: dict[int, set[int]] = {}  # Those, and the ones that are only nearly full.
-        self._shed_sources: dict[int, tuple[int, ...]] = {}  # Those from which it has recently shed streams.
-        self._postponed_keys: set[tuple[int, int]] = set()  # They wait for `SENDER_CONFIRMATION_TIME_S`.
+        self._shed_sources: dict[int, set[int]] = {}  # Those from which it has recently shed streams.
         self._widespread_end_s = -math.inf
         self._trunks = {trunk.sites for trunk in network.topology.trunks}
         self._extra_delays_ms = {
@@ -82,25 +95,25 @@ class SlowLinks:
         self._written_delays_ms: dict[SlowResource, float] = {}
         self._retentions: dict[SlowResource, _Retention] = {}  # Also those that have expired recently.
         self.slowness = Slowness()
-        self._new_keys: set[tuple[int, int]] = set()
         self.set_saved_retentions(saved_state.slow_retentions)
 
     @property
     def has_new_reports(self) -> bool:
-        return bool(self._new_keys) or self.dead_links.has_new_reports
+        has_new_keys = any(timers.new_keys for timers in (self._delay_timers, *self._shortage_timers))
+        return has_new_keys or self.dead_links.has_new_reports
 
     def start_timers(self, now_s: float) -> None:
         """Start the confirmation time of each link that was first reported since the last call."""
-        if any(not self._reports[target][source] for source, target in self._new_keys):
+        if self._lag_timers.new_keys or self._node_timers.new_keys:
             self._check_spread(now_s)
-        self._first_times_s |= dict.fromkeys(self._new_keys, now_s)
-        self._new_keys.clear()
-        self.dead_links.start_timers(now_s)
+        for timers in (self._delay_timers, *self._shortage_timers, self.dead_links):
+            timers.start_timers(now_s)
 
     def get_deadline_s(self) -> float | None:
-        times_s = list(map(self._get_confirmation_time_s, self._first_times_s))
+        times_s = [self._delay_timers.get_deadline_s(), self._get_shortage_deadline_s()]
         times_s += [self._retentions[resource].expiry_s for resource in self._written_delays_ms]
-        return min(times_s + self.dead_links.list_deadlines_s(), default=None)
+        deadline_s = min(times_s + self.dead_links.list_deadlines_s())
+        return None if deadline_s == math.inf else deadline_s
 
     def list_saved_rows(self) -> list[tuple[str, int, int, float]]:
         return [(*resource, delay_ms) for resource, delay_ms in self._extra_delays_ms.items()]
@@ -112,52 +125,31 @@ class SlowLinks:
     def record_report(self, report: NodeReport) -> None:
         """An overloaded node cannot measure its sources."""
         self.dead_links.record_report(report)
-        state, target, excesses_ms = self._network.state, report.node, {}
-        for source, delay_ms in report.slow_sources_ms.items():
-            index = state.link_indexes[source, target] if 0 <= source < len(state.nodes) else NO_LINK
-            excess_ms = delay_ms - self._network.compute_hop_delays_ms(state.links[index : index + 1])[0]
-            if index != NO_LINK and MIN_EXCESS_MS < excess_ms < math.inf:
-                excesses_ms[source] = float(excess_ms)
-        excesses_ms |= dict.fromkeys(self._select_sources(report.lagging_sources, target), 0.0)
-        self._shed_sources[target] = report.shed_sources
-        self._postponed_keys.difference_update((source, target) for source in report.shed_sources)
-        if report.is_overloaded:
-            excesses_ms = {target: 0.0}
-        confirmed_sources = self._lagging_sources.pop(target, set()) - self._reports.get(target, {}).keys()
-        if lagging_sources := {source for source, excess_ms in excesses_ms.items() if not excess_ms}:
-            self._lagging_sources[target] = lagging_sources
-        self._short_sources.pop(target, None)
-        if short_sources := lagging_sources.union(self._select_sources(report.short_sources, target)):
-            self._short_sources[target] = short_sources
-        excesses_ms = {
-            source: value for source, value in excesses_ms.items() if value or source not in confirmed_sources
-        }
-        old_excesses_ms = self._reports.pop(target, {})
-        for source in old_excesses_ms.keys() - excesses_ms:
-            self._first_times_s.pop((source, target), None)
-            self._new_keys.discard((source, target))
-            self._postponed_keys.discard((source, target))
-        if excesses_ms:
-            self._reports[target] = excesses_ms
-        self._new_keys.update((source, target) for source in excesses_ms.keys() - old_excesses_ms)
+        target = report.node
+        lagging_sources = {target} if report.is_overloaded else self._select_sources(report.lagging_sources, target)
+        if (old_sources := _replace_entry(self._lagging_sources, target, lagging_sources)) != lagging_sources:
+            for timers in self._shortage_timers:
+                timers.cancel_timers((source, target) for source in old_sources - lagging_sources)
+            timers = self._node_timers if report.is_overloaded else self._lag_timers
+            timers.new_keys.update((source, target) for source in lagging_sources - old_sources)
+        short_sources = lagging_sources | self._select_sources(report.short_sources, target)
+        _replace_entry(self._short_sources, target, short_sources)
+        _replace_entry(self._shed_sources, target, set(report.shed_sources))
+        for source in report.shed_sources:
+            self._sender_timers.transfer_timer((source, target), self._lag_timers)
+        if report.slow_sources_ms or target in self._excesses_ms:
+            self._record_delays(target, {} if report.is_overloaded else report.slow_sources_ms, lagging_sources)
 
     def update_delays(self, now_s: float, unix_time_offset_s: float) -> NDArray[np.intp] | None:
         """Return the channels whose links became slower or faster, or None if no delay changed."""
         if self._are_retentions_stale:
             self._restore_retentions(now_s, unix_time_offset_s)
-        keys, old_retentions = list(self._first_times_s), dict(self._retentions)
-        if due_keys := [key for key in keys if self._get_confirmation_time_s(key) <= now_s]:
-            self._check_spread(now_s)
-            self._postpone_sender_shortages(due_keys)
-        confirmed_keys = [key for key in keys if self._get_confirmation_time_s(key) <= now_s]
-        excesses_ms = {(source, target): self._reports[target].pop(source) for source, target in confirmed_keys}
-        for key in confirmed_keys:
-            del self._first_times_s[key]
-            self._postponed_keys.discard(key)
-        short_keys = [key for key, excess_ms in excesses_ms.items() if not excess_ms]
-        excesses_ms = {key: excess_ms for key, excess_ms in excesses_ms.items() if excess_ms}
-        resources = dict.fromkeys(self._select_short_resources(short_keys) if short_keys else (), 0.0)
-        if excesses_ms and not self._are_hosts_overloaded(len(keys)):
+        old_retentions = dict(self._retentions)
+        reported_count = sum(map(len, (self._delay_timers, *self._shortage_timers)))
+        resources = dict.fromkeys(self._confirm_shortages(now_s), 0.0)
+        self._delay_timers.cancel_timers(keys := self._delay_timers.list_due_keys(now_s))
+        excesses_ms = {(source, target): self._excesses_ms[target].pop(source) for source, target in keys}
+        if excesses_ms and not self._are_hosts_overloaded(reported_count):
             resources |= self._attribute_delays(excesses_ms)
         resources = dict.fromkeys(self._select_dead_link_targets(now_s), 0.0) | resources
         for resource, excess_ms in resources.items():
@@ -171,28 +163,43 @@ class SlowLinks:
             ]
         return None if self._extra_delays_ms == self._written_delays_ms else self._write_delays()
 
-    def _select_sources(self, sources: tuple[int, ...], target: int) -> list[int]:
+    def _record_delays(self, target: int, delays_ms: dict[int, float], lagging_sources: set[int]) -> None:
+        state, excesses_ms = self._network.state, {}
+        if sources := sorted(self._select_sources(tuple(delays_ms), target) - lagging_sources - {target}):
+            planned_delays_ms = self._network.compute_hop_delays_ms(state.links[state.link_indexes[sources, target]])
+            for source, planned_delay_ms in zip(sources, planned_delays_ms.tolist(), strict=True):
+                if MIN_EXCESS_MS < (excess_ms := delays_ms[source] - planned_delay_ms) < math.inf:
+                    excesses_ms[source] = excess_ms
+        old_sources = self._excesses_ms.pop(target, {}).keys()
+        if excesses_ms:
+            self._excesses_ms[target] = excesses_ms
+        self._delay_timers.cancel_timers((source, target) for source in old_sources - excesses_ms)
+        self._delay_timers.new_keys.update((source, target) for source in excesses_ms.keys() - old_sources)
+
+    def _select_sources(self, sources: tuple[int, ...], target: int) -> set[int]:
         state = self._network.state
         nodes = (source for source in sources if 0 <= source < len(state.nodes))
-        return [source for source in nodes if source == target or state.link_indexes[source, target] != NO_LINK]
+        return {source for source in nodes if source == target or state.link_indexes[source, target] != NO_LINK}
 
-    def _get_confirmation_time_s(self, key: tuple[int, int]) -> float:
-        source, target = key
-        if self._reports[target][source] > 0:
-            return self._first_times_s[key] + CONFIRMATION_TIME_S
-        # A node reports its own overload for some time after one short event, and its children leave it by themselves.
-        duration_s = CONFIRMATION_TIME_S if source == target else SHORTAGE_CONFIRMATION_TIME_S
-        if key in self._postponed_keys:
-            duration_s = max(duration_s, SENDER_CONFIRMATION_TIME_S)
-        return max(self._first_times_s[key] + duration_s, self._widespread_end_s)
+    def _get_shortage_deadline_s(self) -> float:
+        return max(min(timers.get_deadline_s() for timers in self._shortage_timers), self._widespread_end_s)
 
-    def _postpone_sender_shortages(self, keys: list[tuple[int, int]]) -> None:
-        """The standby plane avoids every edge but not every trunk, so an edge's drain is urgent only after shedding."""
+    def _confirm_shortages(self, now_s: float) -> list[SlowResource]:
+        """Return the resources that the due reports of lags and overloads make the plan avoid."""
+        if self._get_shortage_deadline_s() <= now_s:
+            self._check_spread(now_s)
+        if self._get_shortage_deadline_s() > now_s:
+            return []
         causes, is_edge = self._attribute_shortages(self._lagging_sources), self._network.state.nodes["is_edge"]
-        for source, target in keys:
+        # The standby plane avoids every edge but not every trunk, so an edge's drain is urgent only after shedding.
+        for source, target in self._lag_timers.list_due_keys(now_s):
             is_sender = causes.get((source, target)) == (ResourceKind.NODE, source, source) and is_edge[source]
-            if is_sender and source not in self._shed_sources[target]:
-                self._postponed_keys.add((source, target))
+            if is_sender and source not in self._shed_sources.get(target, ()):
+                self._lag_timers.transfer_timer((source, target), self._sender_timers)
+        keys = [key for timers in self._shortage_timers for key in timers.list_due_keys(now_s)]
+        for timers in self._shortage_timers:
+            timers.cancel_timers(keys)
+        return self._select_short_resources([causes[key] for key in keys if key in causes])
 
     def _can_avoid_further_node(self, avoided_count: int) -> bool:
         """Each drained relay adds load to the others, which would then be drained one after another."""
@@ -207,11 +214,11 @@ class SlowLinks:
                 resources.append(SlowResource(ResourceKind.NODE, node, node))
         return resources
 
-    def _select_short_resources(self, confirmed_keys: list[tuple[int, int]]) -> list[SlowResource]:
-        causes, kinds = self._attribute_shortages(self._lagging_sources), {ResourceKind.TRUNK}
+    def _select_short_resources(self, causes: list[SlowResource]) -> list[SlowResource]:
+        kinds = {ResourceKind.TRUNK}
         if self._can_avoid_further_node(len(self.slowness.nodes)):
             kinds.add(ResourceKind.NODE)
-        resources = [causes[key] for key in confirmed_keys if key in causes and causes[key].kind in kinds]
+        resources = [cause for cause in causes if cause.kind in kinds]
         # A trunk loses capacity in both directions, and the cheapest way around one is often the other.
         return resources + [
             SlowResource(kind, target, source)
@@ -221,13 +228,32 @@ class SlowLinks:
 
     def _check_spread(self, now_s: float) -> None:
         """Postpone the confirmation of all shortages if they are widespread. A move would only cause another."""
-        causes = self._attribute_shortages(self._short_sources)
-        count = len({(kind, frozenset(ends)) for kind, *ends in causes.values()})  # A trunk has two directions.
         node_count = len(self._network.state.nodes)
-        if count > max(_MAX_SHORT_FRACTION * node_count, min(_MIN_SHORT_COUNT, node_count / 2)):
+        max_count = max(_MAX_SHORT_FRACTION * node_count, min(_MIN_SHORT_COUNT, node_count / 2))
+        if self._has_disjoint_shortages(max_count) or self._count_causes() > max_count:
             self._widespread_end_s = now_s + CONFIRMATION_TIME_S
 
-    def _attribute_shortages(self, sources_by_target: dict[int, set[int]]) -> dict[tuple[int, int], SlowResource]:
+    def _has_disjoint_shortages(self, max_count: float) -> bool:
+        """Return whether over `max_count` short links share no node and no trunk, and so have different causes."""
+        nodes, resources, count = self._network.topology.nodes, set[int | frozenset[int]](), 0
+        for target, sources in self._short_sources.items():
+            for source in sources:
+                sites = frozenset((nodes[source].site, nodes[target].site))
+                if resources.isdisjoint(
+                    link_resources := (source, target, sites) if len(sites) > 1 else (source, target)
+                ):
+                    resources.update(link_resources)
+                    if (count := count + 1) > max_count:
+                        return True
+                    break
+        return False
+
+    def _count_causes(self) -> int:
+        """The two directions of a trunk are one cause."""
+        causes = self._attribute_shortages(self._short_sources).values()
+        return len({(kind, frozenset(ends)) for kind, *ends in causes})
+
+    def _attribute_shortages(self, sources_by_target: dict[int, set[int]]) -> dict[LinkKey, SlowResource]:
         """A node that is short of capacity explains the lag of every link from it and to it."""
         keys = [(source, target) for target, sources in sources_by_target.items() for source in sorted(sources)]
         causes = self._attribute_lags([(source, target) for source, target in keys if source != target])
@@ -239,11 +265,11 @@ class SlowLinks:
                 causes[source, target] = SlowResource(ResourceKind.NODE, node, node)
         return causes
 
-    def _attribute_lags(self, keys: list[tuple[int, int]]) -> dict[tuple[int, int], SlowResource]:
+    def _attribute_lags(self, keys: list[LinkKey]) -> dict[LinkKey, SlowResource]:
         """Attribute each lagging link to its sender or its trunk, whichever has the larger share of lagging traffic.
 
         Connections share a bottleneck equally, so its thin links do not lag. One sender is a likelier cause than
-        several trunks.
+        several trunks. No route avoids an origin, so its only lagging trunk is tried first.
         """
         state, links = self._network.state, self._network.links
         rows = np.array([state.link_indexes[key] for key in keys], np.intp)
@@ -257,7 +283,8 @@ class SlowLinks:
         for (source, target), sender_share, hop_share in zip(keys, sender_shares, hop_shares, strict=True):
             sites = int(state.nodes["site"][source]), int(state.nodes["site"][target])
             trunk, sender = SlowResource(ResourceKind.TRUNK, *sites), SlowResource(ResourceKind.NODE, source, source)
-            is_trunk_short = sites[0] != sites[1] and hop_share >= max(sender_share, _MAJORITY / 2)
+            min_hop_share = max(sender_share, _MAJORITY / 2) if state.nodes["is_edge"][source] else 0.0
+            is_trunk_short = sites[0] != sites[1] and hop_share >= min_hop_share
             is_trunk_short &= hop_counts[source] == 1 or sender_share < _MAJORITY
             if trunk in self._extra_delays_ms or (is_trunk_short and sender not in self._extra_delays_ms):
                 causes[source, target] = trunk
@@ -305,13 +332,13 @@ class SlowLinks:
         """A lost node cannot withdraw its report, so that does not count."""
         ranks = self._network.state.nodes["rank"]
         sources_by_target = {
-            target: set(self._select_sources(tuple(sources), target))
+            target: self._select_sources(tuple(sources), target)
             for target, sources in self._lagging_sources.items()
             if ranks[target] != UNUSABLE
         }
         return set(self._attribute_shortages(sources_by_target).values())
 
-    def _attribute_delays(self, excesses_ms: dict[tuple[int, int], float]) -> dict[SlowResource, float]:
+    def _attribute_delays(self, excesses_ms: dict[LinkKey, float]) -> dict[SlowResource, float]:
         """Attribute each confirmed link's excess to its sender, its trunk or itself."""
         state, links = self._network.state, self._network.links
         # The links of one sender or trunk are confirmed one after another, so the earlier ones count too.
