@@ -1,6 +1,6 @@
 """Play slow relays, a general loss of capacity and excess demand on a local cluster, and print each figure.
 
-    python -m benchmarks.overload OUTPUT_DIRECTORY [--case NAME] [--video vbr] [--recovery 60]
+    python -m benchmarks.overload OUTPUT_DIRECTORY [--case NAME] [--video vbr] [--recovery 60] [--virtual-time]
 
 Viewers retry every 0.2 s. A pair is served in a second if it has a live frame at least once per delay bound, and no
 late frame or gap marker. The exit status is 0 if every figure meets its target and the checker passes every run.
@@ -9,14 +9,15 @@ late frame or gap marker. The exit status is 0 if every figure meets its target 
 import argparse
 import asyncio
 import dataclasses
+import importlib
 import math
 from collections import Counter
 from collections.abc import Iterator
+from functools import partial
 from pathlib import Path
 from typing import NamedTuple
 
 import numpy as np
-import psutil
 
 from relaytree.model.scenario import FaultAction, Scenario
 from relaytree.testbed.builtin_scenarios import ScenarioParameters, generate_scenario
@@ -30,6 +31,7 @@ from relaytree.testbed.progress import Progress
 from relaytree.testbed.report import create_report
 from relaytree.testbed.run import ActiveRun, RunSettings, record_run
 from relaytree.testbed.video.settings import VideoKind
+from relaytree.testbed.virtual_time.launcher import VirtualRun, run_on_virtual_time
 
 FAULT_TIME_S, HEAL_TIME_S = 10, 30
 BASELINE_DURATION_S = 3
@@ -122,13 +124,9 @@ def create_scenario(case: Case, arguments: argparse.Namespace) -> Scenario:
 async def measure_levels(case: Case, run: ActiveRun) -> dict[str, float]:
     """Return at the time of the fault, with the level of each of its targets."""
     cluster, topology = run.cluster, run.cluster.topology
-    edges = {f"node:{each.name}": psutil.Process(each.pid) for each in cluster.file.select_processes("edge")}
-
-    def read_cpu_time_s(process: psutil.Process) -> float:
-        return sum(sum(each.cpu_times()[:2]) for each in (process, *process.children()))
-
+    edges = {f"node:{process.name}": process.name for process in cluster.file.select_processes("edge")}
     await sleep_until(run.start_time_s + FAULT_TIME_S - BASELINE_DURATION_S)
-    cpu_times_s = {target: read_cpu_time_s(process) for target, process in edges.items()}
+    cpu_times_s = {target: cluster.read_cpu_time_s(name) for target, name in edges.items()}
     await sleep_until(run.start_time_s + FAULT_TIME_S)
     if case.target == "relay":
         return {"relay:busiest": case.level}
@@ -143,8 +141,8 @@ async def measure_levels(case: Case, run: ActiveRun) -> dict[str, float]:
     if case.action == "throttle":
         return dict.fromkeys(edges, case.level)
     return {
-        target: case.level * (read_cpu_time_s(process) - cpu_times_s[target]) / BASELINE_DURATION_S
-        for target, process in edges.items()
+        target: case.level * (cluster.read_cpu_time_s(name) - cpu_times_s[target]) / BASELINE_DURATION_S
+        for target, name in edges.items()
     }
 
 
@@ -181,6 +179,10 @@ def measure_service(case: Case, observations: Observations) -> Iterator[Figure]:
         refused_count = sum(each.is_refused for each in services if each.request_time_s > 0)
         yield Figure(f"refused among {sum(each.request_time_s > 0 for each in services)} new pairs", refused_count)
     elif case.target == "edges":
+        seconds = np.arange(settled_time_s, HEAL_TIME_S)
+        shares = [np.mean([service.is_served(second, second + 1) for service in services]) for second in seconds]
+        yield Figure("share of the pairs served, mean of the seconds from 2 s", float(np.mean(shares)), minimum=0.8)
+        yield Figure("the same in the worst second", float(min(shares)), minimum=0.8)
         served = [each for each in services if each.is_served(settled_time_s, HEAL_TIME_S)]
         pair_share = len(served) / len(services)
         yield Figure("share of the pairs served throughout, from 2 s", pair_share, minimum=0.8)
@@ -210,7 +212,11 @@ def run_case(case: Case, directory: Path, arguments: argparse.Namespace) -> bool
     settings = RunSettings(HEAL_TIME_S + arguments.recovery, load)
     with Progress() as progress:
         scenario = create_scenario(case, arguments)
-        asyncio.run(record_run(scenario, directory, settings, progress, lambda run: inject_faults(case, run)))
+        script = partial(inject_faults, case)
+        if arguments.virtual_time:
+            run_on_virtual_time(VirtualRun(scenario, settings, script=script), directory, progress)
+        else:
+            asyncio.run(record_run(scenario, directory, settings, progress, script))
     report = create_report(directory)
     bills = np.array(report.time_series.bill)
     bills /= bills[FAULT_TIME_S - BASELINE_DURATION_S : FAULT_TIME_S].mean()
@@ -224,7 +230,7 @@ def run_case(case: Case, directory: Path, arguments: argparse.Namespace) -> bool
     for figure, is_figure_met in zip(figures, is_met, strict=True):
         limits = {"at least": figure.minimum, "at most": figure.maximum}
         target = "".join(f"{name} {limit:.3g}" for name, limit in limits.items() if math.isfinite(limit))
-        print(f"  {figure.label:50}{figure.value:8.3g}  {target:17}{'' if is_figure_met else 'MISSED'}", flush=True)
+        print(f"  {figure.label:56}{figure.value:8.3g}  {target:17}{'' if is_figure_met else 'MISSED'}", flush=True)
     return all(is_met) and report.verdict == "passed"
 
 
@@ -236,6 +242,7 @@ def main() -> None:
     parser.add_argument("--frame-traces", metavar="DIR", help="as in `relaytree run`")
     parser.add_argument("--recovery", type=int, default=60, help="seconds to play after the heal")
     parser.add_argument("--channel-count", type=int, default=PARAMETERS.channel_count, help="of the same total bitrate")
+    parser.add_argument("--virtual-time", action="store_true")
     parser.add_argument("--seed", type=int, default=1)
     arguments = parser.parse_args()
     results = []
@@ -246,4 +253,4 @@ def main() -> None:
 
 
 if __name__ == "__main__":
-    main()
+    importlib.import_module("benchmarks.overload").main()  # A run on virtual time imports its script by that name.

@@ -19,7 +19,7 @@ SITES = ("home", "east", "west")
 @pytest.fixture(autouse=True)
 def ignore_host_load(monkeypatch):
     """The load of other tests must not lengthen the timeouts."""
-    monkeypatch.setattr(control_sessions, "read_scheduler_times_ns", lambda: (0, 0))
+    monkeypatch.setattr(control_sessions, "read_scheduler_times", lambda: (0, 0))
 
 
 class ScriptedConnection:
@@ -181,7 +181,7 @@ async def test_node_on_a_saturated_host_waits_longer_before_it_asks_for_a_tunnel
     def read_saturated_times_ns():
         return time.monotonic_ns() // 10, 3 * time.monotonic_ns()
 
-    monkeypatch.setattr(control_sessions, "read_scheduler_times_ns", read_saturated_times_ns)
+    monkeypatch.setattr(control_sessions, "read_scheduler_times", read_saturated_times_ns)
     async with run_network() as network:
         await wait_until(lambda: network.pool.host_delay_s > 0.4)
         network.silent_sites.update(("east", "west"))

@@ -86,7 +86,7 @@ class Network:
 @pytest.fixture(autouse=True)
 def ignore_host_load(monkeypatch):
     """The load of other tests must not lengthen the timeouts."""
-    monkeypatch.setattr(control_sessions, "read_scheduler_times_ns", lambda: (0, 0))
+    monkeypatch.setattr(control_sessions, "read_scheduler_times", lambda: (0, 0))
 
 
 @pytest.fixture

@@ -144,7 +144,8 @@ def test_simultaneous_first_joins_above_a_wrong_declaration_end_no_stream():
         (480, False, 4.0, 0.5),
         (480, True, 4.0, 0.5),
         (900, True, 4.0, 0.5),
-        pytest.param(480, True, 0.7, 0.0, marks=pytest.mark.xfail(reason="E6", strict=True, raises=AssertionError)),
+        (480, True, 0.7, 0.0),
+        pytest.param(1400, True, 0.7, 0.0, marks=pytest.mark.xfail(reason="E6", strict=True, raises=AssertionError)),
     ],
 )
 def test_joins_avoid_a_gateway_whose_throttled_ingress_has_lost_its_channels(rate_kbps, is_fair, delay_s, interval_s):

@@ -63,6 +63,7 @@ class FakeDataPlane:
         self.parent_frames: dict[int, bytes] = {}  # The origin time of each is announced when a resume requests it.
         self._announced_times_us: dict[int, int] = {}
         self.overload: Refusal | None = None
+        self.cpu_refusal: Refusal | None = None
         self.replay_requests: list[int] = []
         self.history_requests: list[int] = []
         self.descriptor: Descriptor | None = None
@@ -95,6 +96,9 @@ class FakeDataPlane:
 
     def set_frame_filter(self, frame_filter) -> None:
         self._filter_frames = frame_filter
+
+    def admit_channel(self, channel: int) -> Refusal | None:
+        return self.cpu_refusal
 
     def record_deferrable_work(self, duration_s: float) -> None:
         """The test sets `overload`."""

@@ -50,6 +50,9 @@ class ChannelListener(Protocol):
     def handle_overdue_failover(self) -> None:
         """Replaces `handle_keepalive` while a publisher waits too long for an epoch that activates its origin."""
 
+    def get_delay_s(self) -> float:
+        """Return the age of the newest data at its arrival, without its wait in a catch-up."""
+
     def handle_replay_limit(self) -> None:
         """A parent has raised `DataPlane.get_replay_limit`."""
 
@@ -238,6 +241,9 @@ class DataPlane(Protocol):
 
     def get_overload(self, channel: int | None = None) -> Refusal | None:
         """Return why no stream of the watched `channel` may start now. Without one: why the node is overloaded."""
+
+    def admit_channel(self, channel: int) -> Refusal | None:
+        """Return why the node has no CPU time to join `channel`. Call this once for each request, before watching."""
 
     def get_present_overload(self) -> Refusal | None:
         """Like `get_overload` without a channel, but without a recent shortage that may have ended."""

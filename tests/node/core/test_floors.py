@@ -74,7 +74,6 @@ def test_variable_channels_that_start_together_get_no_floor(monkeypatch):
         assert get_floors_kbps(overlay) == {}
 
 
-@pytest.mark.xfail(reason="DE4", strict=True, raises=AssertionError)
 def test_backlog_that_precedes_the_first_viewer_gives_no_floor_for_its_whole_size(monkeypatch):
     """The origin does not pace a channel without a subscription, so the replay buffer has 4 s in one instant."""
     monkeypatch.setattr(floors, "_has_burst", lambda _link: True)

@@ -11,6 +11,7 @@ import pytest
 from relaytree.client import RequestError, decode_end
 from relaytree.model.delay_histogram import compute_percentile_ms
 from relaytree.model.records import RecordKind
+from relaytree.model.refusal import Refusal
 from relaytree.node.core.streams.viewer import Viewer
 from relaytree.node.output import capacity
 from relaytree.node.workers import load
@@ -175,3 +176,19 @@ async def test_higher_priority_displaces_the_newest_stream_of_a_full_edge(priori
     await pool.close()
     assert [sink.refusal is not None for sink in sinks[:2]] == expected_ends
     assert [refusal is None for refusal in refusals] == [True, True, bool(priority)]
+
+
+async def test_edge_without_cpu_time_refuses_at_once_and_delays_the_retry() -> None:
+    async with serve_live_edge() as edge:
+        data_plane, durations_s = edge.node.data_plane, []
+        data_plane.cpu_refusal = Refusal("capacity", "CPU of edge-1")
+        data_plane.watch_channel = None  # A refused request must not reach the forwarding core.
+        for _ in range(2):
+            start_time_s = time.monotonic()
+            with pytest.raises(RequestError, match="CPU of edge-1"):
+                await edge.subscribe()
+            durations_s.append(time.monotonic() - start_time_s)
+        assert durations_s[0] < 1.0 < durations_s[1]
+        del data_plane.watch_channel
+        data_plane.cpu_refusal = None
+        await read_frames(await edge.subscribe(), 1)

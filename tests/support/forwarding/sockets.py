@@ -33,6 +33,9 @@ class RecordingListener:
     def set_pacing_wait(self, wait_ms: int) -> None:
         pass
 
+    def get_delay_s(self) -> float:
+        return 0.0
+
     def handle_replay_limit(self) -> None:
         pass
 

@@ -20,7 +20,7 @@ import structlog
 from relaytree.model.control_messages import NODE_SILENCE_TIMEOUT_S, REPORT_INTERVAL_S, Acknowledgement, MessageToNode
 from relaytree.model.neighbors import Neighbor
 from relaytree.node.io.host_delay import HostDelayMeter
-from relaytree.node.io.tick import read_scheduler_times_ns
+from relaytree.node.io.tick import read_scheduler_times
 from relaytree.runtime.config import Endpoint
 from relaytree.runtime.messages import MessageConnection, MessageError
 
@@ -392,7 +392,7 @@ class SessionPool:
 
     def _measure_host_delay(self, now_s: float, max_age_s: float) -> None:
         if now_s > self._host.sample_time_s + max_age_s:
-            self._host.record_times(now_s, *read_scheduler_times_ns())
+            self._host.record_times(now_s, *read_scheduler_times()[:2])
 
     def _is_responsive(self, session: Session | None) -> bool:
         timeout_s = self._extend_timeout(SHORT_RESPONSE_TIMEOUT_S) / 2

@@ -19,6 +19,7 @@ from relaytree.node.core.buffers.ranges import OPEN_END, FrameRange
 from relaytree.node.core.check_schedule import MAX_CHECK_INTERVAL_S
 from relaytree.node.core.connections.operations import LinkManager
 from relaytree.node.core.forwarding import histories, spare_rates
+from relaytree.node.core.links.cpu_pressure import CpuTimes
 from relaytree.node.core.links.shaper import Clock
 from relaytree.node.core.origin.origin import Origin
 from relaytree.node.core.origin.origin_switchover import OriginSwitchovers, has_former_tree_ended
@@ -28,7 +29,6 @@ from relaytree.node.core.state import Channel, Environment, NodeState
 from relaytree.node.core.subscriptions import admission_probes, missing_frames, revocation
 from relaytree.node.core.subscriptions.downstream import DownstreamManager
 from relaytree.node.core.subscriptions.end_marks import has_end_mark
-from relaytree.node.core.subscriptions.retry_suppression import postpone_update, should_skip_epoch_retry
 from relaytree.node.core.subscriptions.upstream import UpstreamManager
 from relaytree.node.core.wire import PathState
 from relaytree.node.interface import Buffer, ChannelListener, FrameFilter, FrameSource, NodeStatus
@@ -109,6 +109,9 @@ class ForwardingCore:
         if flush_delay_s < math.inf or node.spare_polls or self.links.incoming.partial_links:
             node.checks.request_check(now_s)
         return min(now_s + flush_delay_s, node.checks.deadline_s, *self.links.incoming.reconnect_times_s.values())
+
+    def record_cpu_times(self, times: CpuTimes, now_s: float) -> None:
+        self._shedder.record_cpu_times(times, now_s)
 
     def is_awaiting_answer(self) -> bool:
         """Return whether a child waits for the answer to a request. A long tick would delay it on every hop."""
@@ -237,6 +240,13 @@ class ForwardingCore:
         if state.admission_state:
             return admission_probes.describe_probe(self.state)
         return state.route.overload or revocation.check_path_delay(self.state, state)
+
+    def admit_channel(self, channel: int) -> Refusal | None:
+        node = self.state
+        if (state := node.channels.get(channel)) is not None and (state.is_healthy or state.route.loss_time_s):
+            return None
+        refusal = node.overload.cpu.admit_join(node.clock())
+        return None if refusal is None or node.has_high_priority(channel) else refusal
 
     def get_present_overload(self) -> Refusal | None:
         return self.state.overload.get_refusal(self.state.clock())
@@ -392,7 +402,7 @@ class ForwardingCore:
         if self.plan.is_channel_revoked(channel.index) and self.plan.refusals[channel.index].reason != "delay":
             self._upstreams.displace_channel(channel, self.plan.refusals[channel.index])
         parents = self.plan.get_parents(channel.index)
-        if parents == channel.route.parents and should_skip_epoch_retry(self.state, channel):
+        if parents == channel.route.parents and self._upstreams.is_retry_budgeted(channel):
             return
         if parents != channel.route.parents or channel.route.is_detoured or not channel.is_healthy:
             self._upstreams.set_parents(channel, parents)
@@ -510,7 +520,7 @@ class ForwardingCore:
             self._downstreams.notify_children(channel, path_state, is_forced=self._catch_up_watermark(channel))
             if now_s >= channel.slowdown.deadline_s:
                 self._apply_slowdown_deadline(channel)
-            deadline_s = postpone_update(node, channel, self._upstreams.get_deadline_s(channel, now_s))
+            deadline_s = self._upstreams.get_deadline_s(channel, now_s)
             deadline_s = min(deadline_s, channel.revocation_time_s, channel.slowdown.deadline_s)
             if deadline_s < math.inf:
                 node.channel_deadlines_s[channel] = deadline_s
@@ -544,7 +554,8 @@ class ForwardingCore:
     def _is_end_due(self, channel: Channel, now_s: float) -> bool:
         """Running streams wait for another route, or for the capacity to return."""
         overload = self.state.overload
-        if overload.is_ingress_limited(now_s) and overload.ingress.queue_duration_s > REPAIR_DURATION_S:
+        is_ingress_full = overload.is_ingress_limited(now_s) and overload.ingress.queue_duration_s > REPAIR_DURATION_S
+        if is_ingress_full or overload.cpu.is_host_saturated(now_s):
             return True  # The shortage has lasted, and no route avoids this node.
         return channel.route.loss_time_s is None or now_s >= channel.route.loss_time_s + REPAIR_DURATION_S
 

@@ -60,7 +60,9 @@ def create_report(node: NodeState, is_snapshot: bool) -> NodeReport:
             report.measured_capacities_kbps[source] = round(capacity_kbps)
         if link.is_required and not link.is_reachable:
             report.suspected_sources.append(source)
-        if (delay_ms := _measure_delay_ms(link)) > compute_typical_delay_ms(link.row):
+        if (delay_ms := _measure_delay_ms(link)) > compute_typical_delay_ms(
+            link.row
+        ) + 1000 * overload.cpu.host_delay_s:
             report.slow_sources_ms[source] = delay_ms
         if now_s < link.move_hold_time_s + RECOVERY_BOUND_S and link.unplanned_delay_ms:
             report.slow_sources_ms[source] = link.row.hop_delay_ms + link.unplanned_delay_ms

@@ -33,6 +33,7 @@ from relaytree.node.core.links.heartbeats import HeartbeatTimer
 from relaytree.node.core.links.lag import LagMeter
 from relaytree.node.core.links.overload import OverloadState
 from relaytree.node.core.links.parser import MessageParser
+from relaytree.node.core.links.retry_budget import RetryBudget
 from relaytree.node.core.links.shaper import Clock, Connection, Shaper, Write
 from relaytree.node.core.wire import (
     MAX_VIEWER_COUNT,
@@ -124,6 +125,7 @@ class IncomingLink:
     bottleneck: BottleneckDetector = field(default_factory=BottleneckDetector)
     delay: ExcessDelayMeter = field(default_factory=ExcessDelayMeter)
     is_source_slow: bool = False
+    retries: RetryBudget = field(default_factory=RetryBudget)
     short_trunk_times_s: dict[int, float] = field(default_factory=dict)  # By site: when the source last reported it.
     avoidance_end_s: float = -math.inf  # Until this time, the link is the last resort of a request.
     slow_time_s: float = -math.inf  # When the node last avoided it for its lag or for its source's stalls.
@@ -392,6 +394,7 @@ class RouteState:
     has_missed_failover: bool = False
     was_live_at_failover: bool = False  # The next grant shows whether that adoption was late.
     is_held: bool = False  # The node's own overload keeps it from asking any parent.
+    has_retry_slot: bool = False  # A link's `RetryBudget` has set `retry_time_s`.
     refusal: Refusal | None = None  # Why the last request failed.
     is_blocked: bool = False  # Every parent was tried since the channel was last healthy.
     probe_failure_time_s: float = -math.inf  # When an overload last refused or ended a join.
@@ -409,6 +412,7 @@ class ChildState:
     waiting_downstreams: dict[int, Downstream] = field(default_factory=dict)  # Those that are not granted.
     queues: list[MessageQueue] = field(default_factory=list)  # The `queue` of each granted downstream.
     viewer_count: int = 0  # The sum over `downstreams`.
+    first_grant_sequence: int = 0  # Since this frame, the channel has always had a granted child.
     path_state: PathState = PathState.HEALTHY  # As last told to the children.
     notified_delay_ms: float | None = 0.0
     notified_excess_delay_ms: float = 0.0
@@ -419,6 +423,8 @@ class ChildState:
 
     def record_grant(self, downstream: Downstream) -> None:
         del self.waiting_downstreams[downstream.link.target]
+        if not self.queues:
+            self.first_grant_sequence = downstream.channel.buffer.last_sequence
         self.queues.append(downstream.queue)
 
     def remove_downstream(self, downstream: Downstream) -> None:
@@ -557,7 +563,7 @@ class NodeState:
         self.counters = NodeCounters()
         self.is_draining = False
         self.has_leader = True  # A planner that can save epochs receives the node's reports.
-        self.overload = OverloadState(name)
+        self.overload = OverloadState(name, generator)
         self.filter_frames: FrameFilter = lambda _data, offsets: offsets
         self.report_callback: Callable[[], None] = lambda: None
         self.channels: dict[int, Channel] = {}
@@ -597,6 +603,12 @@ class NodeState:
     def get_rank(self, channel: Channel) -> tuple[int, int]:
         """Return a key that is higher for the channel that is admitted and repaired first, and shed last."""
         return self.plan.directory.channels[channel.index].priority, channel.total_viewer_count
+
+    def has_high_priority(self, index: int) -> bool:
+        """Return whether channel `index` has a higher priority than one that the node has, or else than the default."""
+        definitions = self.plan.directory.channels
+        priorities = (definitions[other].priority for other in self.channels if other != index)
+        return definitions[index].priority > min(priorities, default=0)
 
     def get_child_rank(self, downstream: Downstream) -> tuple[int, int]:
         """Like `get_rank`, for the viewers at one child and below it."""

@@ -17,7 +17,7 @@ from typing import Any, TypeVar
 import uvloop
 
 from relaytree.node.io.message_pipe import MessagePipe
-from relaytree.node.io.tick import read_scheduler_times_ns
+from relaytree.node.io.tick import read_scheduler_times
 from relaytree.node.timing import HEARTBEAT_INTERVAL_S, REPAIR_DURATION_S
 from relaytree.runtime.process_control import ignore_group_signals
 
@@ -100,7 +100,7 @@ class ChildProcess:
     def _sample_scheduler(self, unanswered_count: int) -> bool:
         """Update `is_blocked`. Return False if the process has not run since the previous call, nor waits for I/O."""
         times_s = self._runnable_times_s
-        if not unanswered_count or not (time_s := sum(read_scheduler_times_ns(self.process.pid)) / 1e9):
+        if not unanswered_count or not (time_s := sum(read_scheduler_times(self.process.pid)[:2]) / 1e9):
             times_s.clear()
             self.is_blocked = False
             return True

@@ -24,7 +24,7 @@ class HostDelayMeter:
         self._run_duration_ns = self._wait_duration_ns = 0.0  # Decaying sums.
 
     def record_times(self, now_s: float, run_time_ns: int, wait_time_ns: int) -> None:
-        """Take the totals of `read_scheduler_times_ns`."""
+        """Take the totals of `read_scheduler_times`."""
         if self._run_time_ns and run_time_ns:
             decay = math.pow(0.5, (now_s - self.sample_time_s) / _HALF_LIFE_S)
             self._run_duration_ns = decay * self._run_duration_ns + run_time_ns - self._run_time_ns

@@ -16,12 +16,13 @@ from select import EPOLLOUT
 import structlog
 
 from relaytree.node.core.forwarding_core import ForwardingCore
+from relaytree.node.core.links.cpu_pressure import CpuTimes
 from relaytree.node.core.state import IncomingLink, OutgoingLink
 from relaytree.node.core.wire import LinkProtocolError
 from relaytree.node.io.connections import READ_EVENTS, PlainConnection
 from relaytree.node.io.reader import BatchReader
 from relaytree.node.io.receive_arena import ReceiveArena
-from relaytree.node.io.tick import EXTENDED_TICK_S, MIN_TICK_S, TickController, read_scheduler_times_ns
+from relaytree.node.io.tick import EXTENDED_TICK_S, MIN_TICK_S, TickController, read_scheduler_times
 from relaytree.node.io.writer import BatchWriter
 from relaytree.node.timing import SUSPICION_TIMEOUT_S
 from relaytree.runtime.limits import count_available_cpus
@@ -79,6 +80,15 @@ class Poller:
         if self._timer_time_s > self._request_time_s and not self._is_closed:
             self._set_timer(self._request_time_s)
 
+    def measure_load(self, now_s: float) -> None:
+        if now_s >= self._ticks.adjustment_time_s:
+            run_time_ns, wait_time_ns, slice_count = read_scheduler_times()
+            self._ticks.adjust_tick(now_s, run_time_ns, wait_time_ns)
+            self._core.state.leaf_tick_s = self._ticks.leaf_tick_s
+            times = CpuTimes(time.thread_time() - self.deferrable_cpu_time_s, wait_time_ns / 1e9, slice_count)
+            self._core.record_cpu_times(times, now_s)
+            self._arena.release_idle_blocks(now_s)
+
     def close(self) -> None:
         self._is_closed = True
         self._set_watching(False)
@@ -95,7 +105,7 @@ class Poller:
     def _poll_connections(self) -> None:
         core, now_s = self._core, self._core.observe_time()
         if now_s >= self._ticks.adjustment_time_s:
-            self._measure_load(now_s)
+            self.measure_load(now_s)
         has_events = self._handle_events(now_s)
         if time.monotonic() > now_s + SUSPICION_TIMEOUT_S:  # The process was paused, and children may have left.
             self._handle_events(core.observe_time())
@@ -120,14 +130,6 @@ class Poller:
             self._set_timer(self._next_poll_time_s)
         elif (deadline_s := max(deadline_s, now_s + tick_s)) != self._timer_time_s:
             self._set_timer(deadline_s)
-
-    def _measure_load(self, now_s: float) -> None:
-        node = self._core.state
-        self._ticks.adjust_tick(now_s, *read_scheduler_times_ns())
-        node.leaf_tick_s = self._ticks.leaf_tick_s
-        node.overload.record_host_load(self._ticks.was_host_saturated, now_s)
-        node.overload.record_cpu_time(time.thread_time() - self.deferrable_cpu_time_s, now_s)
-        self._arena.release_idle_blocks(now_s)
 
     def _compute_tick_s(self, poll_time_s: float) -> float:
         # The CPU time since the previous poll includes the writes to viewers, which follow each poll.

@@ -4,6 +4,8 @@ A lightly loaded node spends most of its CPU time on waking up with cold caches.
 longer tick therefore costs less delay than the run queue that it avoids. See journal/tick-batching.md.
 """
 
+from typing import NamedTuple
+
 MIN_TICK_S = 0.005
 MAX_TICK_S = 0.025
 # A node with only settled, sparse links has longer limits. A leaf delays a frame only once, so it gets its own whenever
@@ -21,20 +23,24 @@ ADJUSTMENT_INTERVAL_S = 0.5
 # Thresholds of the time in the run queue, divided by the time on a CPU.
 HIGH_WAIT_RATIO = 0.5
 LOW_WAIT_RATIO = 0.15
-# A host is saturated if the process sleeps for under this share of the time, and waits for longer than it runs.
-MAX_SATURATED_IDLE_SHARE = 0.3
 GROWTH_FACTOR = 1.5
 DECAY_FACTOR = 0.9
 
 
-def read_scheduler_times_ns(pid: int | str = "self") -> tuple[int, int]:
-    """Return the total time that the main thread has run, and has waited to run."""
+class SchedulerTimes(NamedTuple):
+    """Totals of the main thread."""
+
+    run_time_ns: int
+    wait_time_ns: int
+    slice_count: int
+
+
+def read_scheduler_times(pid: int | str = "self") -> SchedulerTimes:
     try:
         with open(f"/proc/{pid}/schedstat", "rb", buffering=0) as file:
-            run_time_ns, wait_time_ns, _ = file.read(100).split()
+            return SchedulerTimes(*map(int, file.read(100).split()))
     except OSError:  # The kernel has no scheduler statistics, or no descriptor is free. The tick stays as it is.
-        return 0, 0
-    return int(run_time_ns), int(wait_time_ns)
+        return SchedulerTimes(0, 0, 0)
 
 
 class TickController:
@@ -42,7 +48,6 @@ class TickController:
         self.tick_s = self.leaf_tick_s = self.relay_tick_s = MIN_TICK_S
         self.adjustment_time_s = self._previous_cpu_duration_s = 0.0
         self._run_time_ns = self._wait_time_ns = 0
-        self.was_host_saturated = False  # Between the latest two adjustments.
 
     def compute_tick_s(self, work_duration_s: float) -> float:
         return max(self.tick_s, min(EXTENDED_TICK_S, TICK_AND_WORK_DURATION_S - work_duration_s))
@@ -57,9 +62,6 @@ class TickController:
     def adjust_tick(self, now_s: float, run_time_ns: int, wait_time_ns: int) -> None:
         run_duration_ns = max(0, run_time_ns - self._run_time_ns)
         wait_duration_ns = wait_time_ns - self._wait_time_ns
-        interval_ns = 1e9 * (now_s - self.adjustment_time_s + ADJUSTMENT_INTERVAL_S)
-        is_busy = run_duration_ns + wait_duration_ns > (1 - MAX_SATURATED_IDLE_SHARE) * interval_ns
-        self.was_host_saturated = is_busy and wait_duration_ns > run_duration_ns
         if wait_duration_ns > HIGH_WAIT_RATIO * run_duration_ns:
             self.tick_s = min(MAX_TICK_S, self.tick_s * GROWTH_FACTOR)
         elif wait_duration_ns < LOW_WAIT_RATIO * run_duration_ns:

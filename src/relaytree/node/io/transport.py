@@ -13,6 +13,7 @@ import structlog
 
 from relaytree.model.addresses import split_address
 from relaytree.model.errors import OperationError
+from relaytree.model.refusal import Refusal
 from relaytree.model.reports import NodeReport
 from relaytree.node.core.forwarding_core import ForwardingCore
 from relaytree.node.core.links import handshake
@@ -94,6 +95,10 @@ class NetworkNode(ForwardingCore):
 
     def is_peer_refusing(self, node: int) -> bool:
         return node in self._refusing_peers
+
+    def admit_channel(self, channel: int) -> Refusal | None:
+        self._poller.measure_load(time.monotonic())  # A node without channels has no polls.
+        return super().admit_channel(channel)
 
     def record_deferrable_work(self, duration_s: float) -> None:
         self._poller.deferrable_cpu_time_s += duration_s

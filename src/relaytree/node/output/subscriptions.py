@@ -1,6 +1,7 @@
 """Viewers' requests: GET frames, GET stream.ts and PATCH subscriptions."""
 
 import asyncio
+import math
 import secrets
 import time
 from collections.abc import Callable
@@ -31,7 +32,7 @@ from relaytree.node.output.responses import (
 from relaytree.node.output.steering import BLOCKED_TIMEOUT_S, Router, SteeredRequest
 from relaytree.node.output.stream_protocol import SESSION_RESOURCE, StreamProtocol, StreamRequest
 from relaytree.node.requests import get_drain_reason, is_out_of_service, resolve_channel
-from relaytree.node.timing import ADMISSION_TIMEOUT_S, MIN_RETRY_DELAY_S, RESPONSE_MARGIN_S
+from relaytree.node.timing import ADMISSION_TIMEOUT_S, AVOIDANCE_DURATION_S, MIN_RETRY_DELAY_S, RESPONSE_MARGIN_S
 from relaytree.node.workers.load import WorkerLoad
 from relaytree.node.workers.messages import StreamFormat
 from relaytree.node.workers.pool import WorkerPool
@@ -42,6 +43,7 @@ MAX_VIEWER_COUNT = 100_000_000
 # A player cannot retry as a program does, so stream.ts waits out a keyframe interval above the replay duration.
 PLAYER_KEYFRAME_TIMEOUT_S = 15.0
 _MIN_RECONNECT_FREE_SHARE = 0.3  # On a fuller edge, another handshake would mostly add load.
+_RETRY_REFUSAL_DELAY_S = ADMISSION_TIMEOUT_S - RESPONSE_MARGIN_S  # A saturated host needs a second margin.
 _SINK_TYPES = {"frames": RecordResponse, "stream.ts": TransportStreamResponse, SESSION_RESOURCE: AdmissionResponse}
 _STREAM_HEADERS = {"Cache-Control": "no-store", "X-Accel-Buffering": "no"}  # The second disables buffering in nginx.
 
@@ -90,6 +92,7 @@ class SubscriptionService:
         self.subscriptions: dict[str, tuple[ChannelFeed, Viewer]] = {}
         self._data_plane, self._pool, self._steered_count = data_plane, pool, 0
         self._feeds: dict[int, ChannelFeed] = {}
+        self._refusal_times_s: dict[int, float] = {}  # By channel: of the latest refusal for CPU time.
         self.router = Router(
             data_plane.plan, data_plane.probe_free_share, self._get_own_signed_share, data_plane.reserve_viewer_capacity
         )
@@ -128,6 +131,8 @@ class SubscriptionService:
                 raise HttpError(503, refusal.reason, message)
         if (refusal := protocol.transport.refusal) is not None:
             raise HttpError(503, refusal.reason, refusal.message)
+        if steering is None:
+            await self._admit_channel(channel, protocol.get_arrival_time_s())
         sink = (RecordResponse if request.is_head else _SINK_TYPES[request.resource])(protocol.transport, self.counters)
         viewer = Viewer(sink, *parameters, is_steered=steering is not None)
         viewer.accepts_gap = not isinstance(sink, TransportStreamResponse)
@@ -223,6 +228,8 @@ class SubscriptionService:
         handle_admission: Callable[[], None] | None,
     ) -> str | None:
         self._verify_channel_index(request.channel_name, channel)
+        if steering is not None and (refusal := self._data_plane.admit_channel(channel)) is not None:
+            raise HttpError(503, refusal.reason, refusal.message)
         feed, sink, subscription_id = self.get_feed(channel), viewer.sink, secrets.token_hex(12)
         assert isinstance(sink, RecordResponse)
         request_time_s = protocol.get_arrival_time_s() if steering is None else steering.start_time_s
@@ -266,6 +273,15 @@ class SubscriptionService:
         finally:
             if protocol.handle_disconnect is None:
                 release_viewer()
+
+    async def _admit_channel(self, channel: int, request_time_s: float) -> None:
+        """A refusal for CPU time costs no subscription and no report. That of a retry is late, so retries are few."""
+        if (refusal := self._data_plane.admit_channel(channel)) is not None:
+            is_retry = request_time_s < self._refusal_times_s.get(channel, -math.inf) + AVOIDANCE_DURATION_S
+            self._refusal_times_s[channel] = request_time_s
+            if is_retry:
+                await asyncio.sleep(request_time_s + _RETRY_REFUSAL_DELAY_S - time.monotonic())
+            raise HttpError(503, refusal.reason, refusal.message)
 
     async def _acquire_capacity(
         self, request: StreamRequest, allocation: Allocation, steering: SteeredRequest | None

@@ -10,7 +10,7 @@ from collections.abc import Callable
 
 import structlog
 
-from relaytree.node.io.tick import read_scheduler_times_ns
+from relaytree.node.io.tick import read_scheduler_times
 from relaytree.node.timing import MAX_ADMISSION_LAG_S, RECOVERY_BOUND_S, REPAIR_DURATION_S
 from relaytree.node.workers.handle import WorkerTransport
 
@@ -35,7 +35,7 @@ _logger = structlog.get_logger()
 
 
 def _read_runnable_time_s() -> float:
-    return time.thread_time() + read_scheduler_times_ns()[1] / 1e9
+    return time.thread_time() + read_scheduler_times().wait_time_ns / 1e9
 
 
 class RequestQueue:

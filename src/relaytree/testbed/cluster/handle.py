@@ -46,6 +46,11 @@ class LocalCluster:
                     return msgspec.json.decode(await response.read(), type=dict[str, Any])
         return None
 
+    def read_cpu_time_s(self, name: str) -> float:
+        """Return the CPU time of the running process `name` and of its workers."""
+        process = psutil.Process(next(record.pid for record in self.file.processes if record.name == name))
+        return sum(sum(member.cpu_times()[:2]) for member in (process, *process.children()))
+
     async def fetch_statuses(self, names: Iterable[str], timeout_s: float = 1.0) -> dict[str, dict[str, Any]]:
         """Return the status of each process that answers."""
         names = list(names)

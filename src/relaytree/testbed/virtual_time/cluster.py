@@ -19,6 +19,7 @@ from relaytree.testbed.cluster.handle import LocalCluster
 from relaytree.testbed.cluster_file import ClusterFile, ProcessRecord
 from relaytree.testbed.cluster_layout import StateDirectory
 from relaytree.testbed.emulator.network import EmulatedNetwork, NetworkFaults
+from relaytree.testbed.virtual_time.cores import SharedCores
 from relaytree.testbed.virtual_time.network import Network
 from relaytree.testbed.virtual_time.scheduler import UNIX_TIME_OFFSET_S, Machine, Process
 
@@ -42,7 +43,7 @@ class VirtualCluster(LocalCluster):
         provisioning.write_state_directory(state, topology, layout, settings)
         generator, conditions = random.Random(f"clocks {seed}"), network.conditions
         self.machines: dict[str, Machine] = {}
-        records = []
+        records, cores = [], SharedCores(conditions.core_count) if conditions.core_count else None
         for process in layout.processes:
             if process.site is not None:
                 url, site = f"http://{process.http_address}", layout.site_names[process.site]
@@ -50,6 +51,7 @@ class VirtualCluster(LocalCluster):
                 uptime_s = generator.uniform(0, MAX_UPTIME_S)
                 wall_offset_s = UNIX_TIME_OFFSET_S + generator.uniform(-1, 1) * conditions.clock_offset_ms / 1000
                 machine = Machine(process.name, process, uptime_s, wall_offset_s, conditions.cpu_time_scale)
+                machine.shared_cores = None if process.node is None else cores
                 self.machines[process.name] = machine
         # It has no real process IDs, so it is not written: no command may use it.
         file = ClusterFile(msgspec.structs.asdict(load_tokens(state.config_directory)), records)
@@ -86,6 +88,9 @@ class VirtualCluster(LocalCluster):
     async def describe_unexpected_exits(self) -> list[str]:
         failed_processes = [process for process in self._scheduler.processes if process.exit_error]
         return [f"{process.machine.name} exited: {process.exit_error}" for process in failed_processes]
+
+    def read_cpu_time_s(self, name: str) -> float:
+        return self._processes[name].cpu_time_s
 
     def sum_cpu_times_s(self) -> dict[str, float]:
         """Return the CPU time that the processes of each role have used."""

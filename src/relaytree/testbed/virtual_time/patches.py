@@ -27,7 +27,7 @@ from structlog.typing import EventDict
 
 from relaytree.controller.planner.worker import WorkerState
 from relaytree.controller.planner.worker_process import start_worker
-from relaytree.node.io.tick import read_scheduler_times_ns
+from relaytree.node.io.tick import SchedulerTimes, read_scheduler_times
 from relaytree.runtime import logs
 from relaytree.runtime.limits import read_available_memory_bytes
 from relaytree.testbed.virtual_time.network import Network
@@ -167,8 +167,12 @@ def _patch_product(scheduler: Scheduler) -> None:
     async def start_inline_worker() -> AsyncIterator[_InlineWorker]:
         yield _InlineWorker(WORKER_CALL_DURATION_S * scheduler.current_machine.cpu_time_scale)
 
+    def read_simulated_times() -> SchedulerTimes:
+        process = scheduler.current_process
+        return SchedulerTimes(int(1e9 * process.cpu_time_s), int(1e9 * process.wait_time_s), process.slice_count)
+
     _replace_function(start_worker, start_inline_worker)
-    _replace_function(read_scheduler_times_ns, lambda: (int(1e9 * scheduler.current_process.cpu_time_s), 0))
+    _replace_function(read_scheduler_times, read_simulated_times)
     _replace_function(read_available_memory_bytes, lambda: AVAILABLE_MEMORY_BYTES)
     # Event logs have the true time, so that the checker needs no allowance for the offsets of wall clocks.
     _set_attributes(logs, time=SimpleNamespace(time=scheduler.get_true_unix_time_s, monotonic=time.monotonic))

@@ -1,7 +1,8 @@
 """Virtual time, and one asyncio event loop for each simulated process.
 
-Each process has its own core. An iteration of its event loop is one event, during which `Scheduler.now_s` advances by
-the CPU time that the process is charged. The next event sets `now_s` to its own time, so processes run in parallel.
+Each process has its own core, unless its machine has `shared_cores`. An iteration of its event loop is one event,
+during which `Scheduler.now_s` advances by the CPU time that the process is charged. The next event sets `now_s` to its
+own time, so processes run in parallel.
 """
 
 import asyncio
@@ -13,7 +14,10 @@ import signal
 import traceback
 from collections.abc import Callable, Coroutine
 from dataclasses import dataclass
+from functools import partial
 from typing import TYPE_CHECKING, Any, Protocol, TypeVarTuple
+
+from relaytree.testbed.virtual_time.cores import TIME_SLICE_S, SharedCores
 
 if TYPE_CHECKING:
     from relaytree.testbed.cluster_layout import ProcessLayout
@@ -42,6 +46,7 @@ class Machine:
     monotonic_offset_s: float = 0.0  # From `Scheduler.now_s`, like the next one.
     wall_offset_s: float = UNIX_TIME_OFFSET_S
     cpu_time_scale: float = 1.0
+    shared_cores: SharedCores | None = None
 
 
 class Scheduler:
@@ -180,12 +185,14 @@ class Process:
         self.machine = machine
         self.is_alive = True
         self.exit_error: str | None = None  # None also after a signal has ended the process.
-        self.cpu_time_s = 0.0
+        self.cpu_time_s = self.wait_time_s = 0.0  # On a core, and in the queue for one.
+        self.slice_count = 0
         self.open_files: dict[Closable, None] = {}  # Closed at the exit, as the kernel would.
         self.loop = _EventLoop(_Selector(scheduler.files))
         self.task = self.loop.create_task(main)
         self._scheduler = scheduler
         self._is_paused = False
+        self._slice_end_s: float | None = None  # While it has a shared core.
         self._wake_time_s, self._busy_end_time_s = math.inf, 0.0
         self._abandoned_tasks: set[asyncio.Task[Any]] = set()
         scheduler.processes.append(self)
@@ -224,13 +231,30 @@ class Process:
             self._wake_time_s = time_s
             self._scheduler.call_at(time_s, self._run_iteration)
 
+    def _start_slice(self, request_time_s: float) -> None:
+        now_s = self._wake_time_s = max(self._scheduler.now_s, request_time_s)
+        self.wait_time_s, self.slice_count = self.wait_time_s + now_s - request_time_s, self.slice_count + 1
+        self._slice_end_s = now_s + TIME_SLICE_S
+        self._scheduler.call_at(now_s, self._run_iteration)
+
+    def _release_core(self, time_s: float) -> None:
+        if self.machine.shared_cores is not None and self._slice_end_s is not None:
+            self._slice_end_s = None
+            self._scheduler.call_at(time_s, self.machine.shared_cores.release_core)
+
     def _run_iteration(self) -> None:
         scheduler, loop = self._scheduler, self.loop
         if scheduler.now_s != self._wake_time_s:  # An earlier iteration has superseded this one.
             return
         self._wake_time_s = math.inf
         if self._is_paused or not self.is_alive:
+            self._release_core(scheduler.now_s)
             return
+        if self.machine.shared_cores is not None and self._slice_end_s is None:
+            self._wake_time_s = -math.inf
+            self.machine.shared_cores.acquire_core(partial(self._start_slice, scheduler.now_s))
+            return
+        core_offset_s = scheduler.now_s - self.cpu_time_s  # A blocking sleep takes time, but no core.
         scheduler.current_process, scheduler.current_machine = self, self.machine
         self._wake_time_s = -math.inf  # The iteration's own changes schedule nothing before its end is known.
         self.charge_cpu_time(ITERATION_CPU_TIME_S + CALLBACK_CPU_TIME_S * loop.count_ready_callbacks())
@@ -239,6 +263,8 @@ class Process:
         except SystemExit as error:
             self._exit_process(error)
         self._wake_time_s, self._busy_end_time_s = math.inf, scheduler.now_s
+        if self.task.done() or not (loop.count_ready_callbacks() and scheduler.now_s < (self._slice_end_s or 0.0)):
+            self._release_core(core_offset_s + self.cpu_time_s)
         if self.task.done():
             self._exit_process(None if self.task.cancelled() else self.task.exception())
         elif loop.count_ready_callbacks():

@@ -185,7 +185,7 @@ class IncomingLinkManager:
             heartbeat.token_wait_ms += int(1000 * node.leaf_tick_s)
         link.lag.record_heartbeat(heartbeat, link.received_size, now_s <= node.overload.stall_end_s, now_s)
         link.delay.record_heartbeat(heartbeat, now_s)
-        if heartbeat.is_slow or link.lag.is_heartbeat_late:
+        if heartbeat.is_slow or link.lag.is_heartbeat_late(node.overload.cpu.host_delay_s):
             node.overload.record_queue_sign(now_s)
             node.checks.request_check(now_s)
         if link.clock.record_heartbeat(heartbeat, now_s):
@@ -306,7 +306,9 @@ class IncomingLinkManager:
     def check_links(self, now_s: float) -> float:
         """Send pings and detect silence. Return the deadline of the next call."""
         node, deadline_s = self._node, math.inf
-        timeout_s = SUSPICION_TIMEOUT_S + self._compute_recent_stall_s(now_s)
+        is_host_contended, host_delay_s = node.overload.cpu.is_host_contended, node.overload.cpu.host_delay_s
+        extension_s = max(self._compute_recent_stall_s(now_s), min(host_delay_s, MAX_SUSPICION_EXTENSION_S))
+        timeout_s = SUSPICION_TIMEOUT_S + extension_s
         for link in node.incoming_links.values():
             expects_data = link.upstreams or link.is_silent or link.is_probed
             # The answer to a ping tells whether an avoided source is still slow.
@@ -321,7 +323,7 @@ class IncomingLinkManager:
                 self._check_link(link, now_s, is_silent=suspicion_time_s < now_s)
                 ping_time_s = link.ping_time_s
             deadline_s = min(deadline_s, suspicion_time_s + CHECK_INTERVAL_S / 2, ping_time_s) if is_settled else now_s
-            if link.delay.update_excess(link.row.fixed_delay_ms, link.min_round_trip_ms):
+            if not is_host_contended and link.delay.update_excess(link.row.fixed_delay_ms, link.min_round_trip_ms):
                 node.report_callback()
                 for upstream in link.upstreams.values():
                     node.mark_changed(upstream.channel)

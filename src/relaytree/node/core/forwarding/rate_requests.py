@@ -104,7 +104,7 @@ def _get_assured_limit_kbps(link: OutgoingLink) -> int:
 
 
 def _can_use_more_rate(node: NodeState, link: OutgoingLink, now_s: float) -> bool:
-    return not (link.shaper.is_socket_limited(now_s) or node.overload.is_cpu_limited(now_s))
+    return not (link.shaper.is_socket_limited(now_s) or node.overload.cpu.is_core_full(now_s))
 
 
 def _compute_replay_rates_kbps(node: NodeState, link: OutgoingLink, now_s: float) -> list[float]:

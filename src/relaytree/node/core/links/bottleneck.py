@@ -12,12 +12,12 @@ from typing import NamedTuple
 from relaytree.model.sizing import KBIT_PER_BYTE
 from relaytree.node.timing import CHECK_INTERVAL_S, EVIDENCE_DURATION_S, HEARTBEAT_INTERVAL_S, MIN_QUEUE_LAG_S
 
-_RETENTION_S = 2.5  # Above a common keyframe interval.
+RETENTION_S = 2.5  # Above a common keyframe interval.
 _MIN_LAG_GROWTH_S = 0.004
 # Jitter can cause a lag of this multiple of the longest recent wait, up to the second value.
 _JITTER_FACTOR, _MAX_JITTER_LAG_S = 5, 0.06
 _MAX_RATE_GROWTH_FACTOR = 1.25
-# A busy sender also leaves a message incomplete, but not this often in `_RETENTION_S`.
+# A busy sender also leaves a message incomplete, but not this often in `RETENTION_S`.
 _MIN_WAIT_COUNT = 4
 MIN_FULL_BUSY_SHARE = 0.7  # Some reads end with a message, even behind a full bottleneck.
 _MIN_BURST_FACTOR = 1.5  # A rate limiter's saved tokens raise one sample by less than this.
@@ -56,7 +56,7 @@ class BottleneckDetector:
         max_wait_s = max(self._max_wait_s, now_s - self._partial_read_time_s)
         waits, self._max_wait_s = (self._wait_count, self._wait_s, max_wait_s), 0.0
         self._samples.appendleft(_Sample(now_s, received_size * KBIT_PER_BYTE, lag_s, *waits))
-        while self._samples[-1].time_s < now_s - _RETENTION_S:
+        while self._samples[-1].time_s < now_s - RETENTION_S:
             self._samples.pop()
 
     def measure_capacity_kbps(self) -> float:
@@ -93,7 +93,7 @@ class BottleneckDetector:
 
     def has_split_messages(self, now_s: float) -> bool:
         """Return whether the path has recently slowed a burst, such as a keyframe. Pacing does that too."""
-        samples = self._list_samples(max(now_s - _RETENTION_S, self._token_wait_end_s))
+        samples = self._list_samples(max(now_s - RETENTION_S, self._token_wait_end_s))
         return bool(samples) and samples[0].wait_count - samples[-1].wait_count >= _MIN_WAIT_COUNT
 
     def has_headroom(self, load_kbps: float, now_s: float) -> bool:
@@ -101,7 +101,7 @@ class BottleneckDetector:
         return any(
             new.received_kbit - old.received_kbit
             > _MIN_BURST_FACTOR * load_kbps * (max(new.time_s - old.time_s, CHECK_INTERVAL_S) + new.max_wait_s)
-            for new, old in pairwise(self._list_samples(now_s - _RETENTION_S))
+            for new, old in pairwise(self._list_samples(now_s - RETENTION_S))
         )
 
     def _list_samples(self, start_s: float) -> list[_Sample]:

@@ -41,9 +41,8 @@ class LagMeter:
         """Whether the path's jitter alone separates the parts of a message, as a bottleneck does."""
         return self._ping_jitter.jitter_s > _MAX_READ_JITTER_S
 
-    @property
-    def is_heartbeat_late(self) -> bool:
-        return self._heartbeat_lag_s > MAX_LAG_S
+    def is_heartbeat_late(self, host_delay_s: float) -> bool:
+        return self._heartbeat_lag_s > MAX_LAG_S + host_delay_s
 
     def reset_connection(self) -> None:
         self._baseline, self._ping_jitter = _TransitBaseline(), _PingJitter()

@@ -1,11 +1,13 @@
 """What a node knows about its own shortage of CPU time or bandwidth."""
 
 import math
+import random
 from collections import deque
 from collections.abc import Hashable
 
 from relaytree.model.refusal import Refusal
 from relaytree.node.core.links.capacity import CapacityEstimator
+from relaytree.node.core.links.cpu_pressure import CpuPressure
 from relaytree.node.timing import (
     AVOIDANCE_DURATION_S,
     MAX_LAG_S,
@@ -14,14 +16,13 @@ from relaytree.node.timing import (
     SUSPICION_TIMEOUT_S,
 )
 
-MAX_CPU_UTILIZATION = 0.9
 _STARVED_SHARE = 0.55
-_HOST_SATURATION_RETENTION_S = 2 * RECOVERY_BOUND_S
 
 
 class OverloadState:
-    def __init__(self, name: str) -> None:
+    def __init__(self, name: str, generator: random.Random) -> None:
         self._name = name
+        self.cpu = CpuPressure(name, generator)
         self.ingress = CapacityEstimator()  # Of all incoming links together, and of the process that reads them.
         self.ingress_limit_time_s = -math.inf  # When `ingress`, and not one link, was last found to be the bottleneck.
         self.capacity_loss_time_s = -math.inf  # When that last removed a channel that had not just joined.
@@ -29,9 +30,6 @@ class OverloadState:
         self.queue_sign_time_s = -math.inf  # The estimators get samples only after such a sign.
         self.stall_end_s = -math.inf
         self._stalls: deque[tuple[float, float]] = deque(maxlen=4)  # The end and the duration.
-        self._busy_end_s = self._cpu_sample_time_s = -math.inf
-        self._cpu_time_s = 0.0
-        self._was_host_saturated, self._host_saturation_end_s = False, -math.inf
         self._shortage_times_s: dict[Hashable, float] = {}  # Of the last two paths with a shortage, the latest last.
         self._ingress_shortage_time_s = self._starvation_time_s = -math.inf
         self._required_kbps = 0.0  # The highest load during the recent shortages of `ingress`.
@@ -43,20 +41,9 @@ class OverloadState:
 
     def record_stall(self, stall_s: float, now_s: float) -> None:
         self.stall_end_s = now_s
-        if stall_s > MAX_LAG_S:
+        if stall_s > MAX_LAG_S + self.cpu.host_delay_s:
             self.record_queue_sign(now_s)
             self._stalls.append((now_s, min(stall_s, 2 * MAX_LAG_S)))  # One pause is no slowdown, however long.
-
-    def record_cpu_time(self, cpu_time_s: float, now_s: float) -> None:
-        utilization = (cpu_time_s - self._cpu_time_s) / (now_s - self._cpu_sample_time_s)
-        self._cpu_time_s, self._cpu_sample_time_s = cpu_time_s, now_s
-        self._busy_end_s = now_s + PARENT_TIMEOUT_S if utilization > MAX_CPU_UTILIZATION else -math.inf
-
-    def record_host_load(self, is_saturated: bool, now_s: float) -> None:
-        """A saturation begins with two consecutive samples, because the repairs after a failure can fill one."""
-        if is_saturated and (self._was_host_saturated or self.is_host_saturated(now_s)):
-            self._host_saturation_end_s = now_s + _HOST_SATURATION_RETENTION_S
-        self._was_host_saturated = is_saturated
 
     def record_shortage(self, path: Hashable, now_s: float) -> None:
         others = [item for item in self._shortage_times_s.items() if item[0] != path]
@@ -88,18 +75,12 @@ class OverloadState:
         durations_s = [duration_s for end_s, duration_s in self._stalls if end_s > now_s - 2 * RECOVERY_BOUND_S]
         return sum(durations_s) > 2 * SUSPICION_TIMEOUT_S
 
-    def is_cpu_limited(self, now_s: float) -> bool:
-        return now_s < self._busy_end_s
-
-    def is_host_saturated(self, now_s: float) -> bool:
-        return now_s < self._host_saturation_end_s
-
     def is_ingress_limited(self, now_s: float) -> bool:
         return now_s < self.ingress_limit_time_s + RECOVERY_BOUND_S
 
     def is_impaired(self, now_s: float) -> bool:
         """Return whether the node has a shortage of its own, to which a change of parents would only add load."""
-        return self.is_ingress_limited(now_s) or self.is_stalling(now_s)
+        return self.is_ingress_limited(now_s) or self.is_stalling(now_s) or self.cpu.is_host_saturated(now_s)
 
     def is_shortage_widespread(self, now_s: float) -> bool:
         return self.is_impaired(now_s) or self.has_several_shortages(now_s)
@@ -118,13 +99,13 @@ class OverloadState:
 
     def get_refusal(self, now_s: float) -> Refusal | None:
         """Return why the node is overloaded, or None."""
-        if self.is_cpu_limited(now_s):
-            message = f"CPU of {self._name}: over {MAX_CPU_UTILIZATION:.0%} of its available time is in use"
-            return Refusal("capacity", message)
+        if self.cpu.is_core_full(now_s):
+            return self.cpu.get_refusal(now_s)
         if self.is_ingress_limited(now_s) and self.ingress.is_lagging:
             return self.describe_ingress_shortage()
         return None
 
     def get_recent_refusal(self, now_s: float) -> Refusal | None:
-        """Like `get_refusal`, but also while the node is starved. That shortage may have ended unnoticed."""
-        return self.get_refusal(now_s) or (self._ingress_refusal if self.is_starved(now_s) else None)
+        """Like `get_refusal`, but also on a saturated host, and while the node is starved or has just been."""
+        refusal = self.cpu.get_refusal(now_s) or self.get_refusal(now_s)
+        return refusal or (self._ingress_refusal if self.is_starved(now_s) else None)

@@ -124,6 +124,12 @@ def _read_bins(channel: Channel, end_time_us: int) -> list[float]:
         _, _, watermark, _, _, sequence = FRAME_ROUTING_HEADER.unpack_from(frame)
         time_us = channel.clocks.read_ingest_time_us(frame)
         index = BIN_COUNT - 1 - (end_time_us - time_us) // _BIN_DURATION_US
-        if 0 <= index < BIN_COUNT and watermark != EXCESS_WATERMARK and sequence not in channel.paced_sequences:
+        was_forwarded = sequence > channel.children.first_grant_sequence  # The origin does not pace earlier frames.
+        if (
+            was_forwarded
+            and 0 <= index < BIN_COUNT
+            and watermark != EXCESS_WATERMARK
+            and sequence not in channel.paced_sequences
+        ):
             sizes_kbit[index] += len(frame) * KBIT_PER_BYTE
     return sizes_kbit

@@ -6,11 +6,12 @@ It takes samples only from a sign of a queue until its measurements have expired
 import math
 from operator import attrgetter
 
+from relaytree.node.core.links.bottleneck import RETENTION_S
 from relaytree.node.core.shortage.ranking import is_replaced
 from relaytree.node.core.state import IncomingLink, NodeState
 from relaytree.node.core.subscriptions.trunk_shortages import TrunkShortageDetector
 from relaytree.node.core.wire import LagReport
-from relaytree.node.timing import AVOIDANCE_DURATION_S, MAX_ADMISSION_LAG_S, MIN_QUEUE_DURATION_S, RECOVERY_BOUND_S
+from relaytree.node.timing import MAX_ADMISSION_LAG_S, MIN_QUEUE_DURATION_S, RECOVERY_BOUND_S
 
 _get_reported_state = attrgetter("is_short", "has_collapsed", "has_recovered")
 
@@ -26,9 +27,10 @@ class QueueMonitor:
     def sample_ingress(self, poll_lag_s: float, now_s: float) -> bool:
         """Return whether the monitor is sampling. `poll_lag_s` is the delay that the process adds to every frame."""
         node = self._node
+        poll_lag_s = max(0.0, poll_lag_s - node.overload.cpu.host_delay_s)
         if poll_lag_s or node.probing_channels:
             node.overload.record_queue_sign(now_s)
-        if now_s >= node.overload.queue_sign_time_s + AVOIDANCE_DURATION_S and not self._has_measurement(now_s):
+        if now_s >= node.overload.queue_sign_time_s + RETENTION_S and not self._has_measurement(now_s):
             if self._is_sampling:
                 self._stop_sampling()
             return False
@@ -82,7 +84,9 @@ class QueueMonitor:
             node.overload.egress,
             *(link.capacity for link in node.incoming_links.values()),
         )
-        return any(estimator.measured.get_kbps(now_s) < math.inf for estimator in estimators)
+        return any(
+            estimator.is_valid(now_s) or estimator.measured.get_kbps(now_s) < math.inf for estimator in estimators
+        )
 
     def _stop_sampling(self) -> None:
         self._is_sampling = False
@@ -114,6 +118,8 @@ class QueueMonitor:
         link.lag.is_sensitive = node.overload.ingress.measured.get_kbps(now_s) < math.inf
         read_state = link.received_size, link.receive_time_s, link.parser.missing_size > 0
         lag_s = link.lag.sample_lag_s(*read_state, max(link.row.limit_kbps, load_kbps), now_s)
+        if lag_s < node.overload.cpu.host_delay_s and not link.bottleneck.has_split_messages(now_s):
+            lag_s = 0.0  # Whole messages have waited for a CPU, which says nothing about the link.
         link.bottleneck.record_sample(link.received_size, link.lag.unfiltered_lag_s, now_s)
         if (bottleneck_kbps := link.bottleneck.measure_capacity_kbps()) < load_kbps:
             capacity.measured.record_limit(bottleneck_kbps, now_s)
@@ -134,10 +140,7 @@ class QueueMonitor:
         self.is_ingress_full = overload.ingress.has_queue and (
             self.is_ingress_full
             or poll_lag_s > MAX_ADMISSION_LAG_S
-            or any(
-                link.capacity.is_part_of(overload.ingress) and not self._trunks.has_recent_move(link, now_s)
-                for link in self.queued_links
-            )
+            or any(self._shares_ingress(link, now_s) for link in self.queued_links)
         )
         links = (link for link in self.queued_links if link.capacity.is_lagging and link.capacity.load_kbps)
         paths = {self._node.get_path(link.source) for link in links}
@@ -148,6 +151,14 @@ class QueueMonitor:
             overload.is_ingress_limited(now_s) or self._has_unrelated_shortages(now_s)
         )
         overload.record_ingress_load(is_short, now_s)
+
+    def _shares_ingress(self, link: IncomingLink, now_s: float) -> bool:
+        """The links of one full trunk have a constant sum too. Only the planner can tell that from an ingress."""
+        node, path = self._node, self._node.get_path(link.source)
+        if not link.capacity.is_part_of(node.overload.ingress) or self._trunks.has_recent_move(link, now_s):
+            return False
+        others = (other for other in node.incoming_links.values() if other.upstreams and other is not link)
+        return not any(node.get_path(other.source) == path for other in others)
 
     def _has_unrelated_shortages(self, now_s: float) -> bool:
         """Return whether links that share only this node's ingress were recently short, even at different times."""

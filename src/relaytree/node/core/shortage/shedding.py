@@ -11,6 +11,7 @@ from itertools import takewhile
 
 from relaytree.model.refusal import Refusal
 from relaytree.node.core.links.capacity import CapacityEstimator
+from relaytree.node.core.links.cpu_pressure import CpuTimes
 from relaytree.node.core.shortage.monitor import QueueMonitor
 from relaytree.node.core.shortage.ranking import Ranking, is_new, select_upstreams
 from relaytree.node.core.state import IncomingLink, NodeState, Upstream
@@ -28,6 +29,8 @@ from relaytree.node.timing import (
     SUSPICION_TIMEOUT_S,
 )
 
+_CPU_SHED_SHARE = 0.05  # Of a node's channels, for each sample of a saturated host.
+
 
 class LoadShedder:
     def __init__(self, node: NodeState, upstreams: UpstreamManager, downstreams: DownstreamManager) -> None:
@@ -41,6 +44,16 @@ class LoadShedder:
 
     def list_shed_sources(self, now_s: float) -> tuple[int, ...]:
         return tuple(source for source, time_s in self._shed_times_s.items() if now_s < time_s + RECOVERY_BOUND_S)
+
+    def record_cpu_times(self, times: CpuTimes, now_s: float) -> None:
+        """No node knows the excess of a saturated host, so each sheds a share of its channels while one is late."""
+        node, cpu = self._node, self._node.overload.cpu
+        was_late = cpu.is_host_saturated(now_s) and cpu.delay_share > 1
+        cpu.record_sample(times, self._measure_delay_share, len(node.channels), now_s)
+        if was_late and cpu.is_host_saturated(now_s) and cpu.delay_share > 1:
+            upstreams = self._ranking.sort_upstreams(node.incoming_links.values(), now_s)
+            for upstream in upstreams[: int(_CPU_SHED_SHARE * len(upstreams) + node.generator.random())]:
+                self._shed_channel(upstream, cpu.describe_saturation())
 
     def check_load(self, poll_lag_s: float, now_s: float) -> float:
         """Return the deadline of the next call. Each sign of a queue must request a check.
@@ -72,6 +85,17 @@ class LoadShedder:
         for channel in node.channels.values() if overload.is_stalling(now_s) else ():
             node.note_slow_path(channel)
         return now_s
+
+    def _measure_delay_share(self) -> float:
+        definitions = self._node.plan.directory.channels
+        return max(
+            (
+                1000 * channel.viewers.listener.get_delay_s() / definitions[index].delay_bound_ms
+                for index, channel in self._node.channels.items()
+                if channel.viewers.listener is not None and channel.is_healthy
+            ),
+            default=0.0,
+        )
 
     def _remove_excess(self, estimator: CapacityEstimator, links: Collection[IncomingLink], now_s: float) -> None:
         node = self._node

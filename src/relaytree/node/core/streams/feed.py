@@ -212,6 +212,10 @@ class ChannelFeed:
         for viewer in [*self._streaming, *self._waiting]:
             self._close_viewer(viewer, Refusal("no_publisher", message))
 
+    def get_delay_s(self) -> float:
+        self._leave_steady_state()
+        return self._progress.delay_s
+
     def handle_replay_limit(self) -> None:
         self._set_timer(self._clock.get_time_s())
 

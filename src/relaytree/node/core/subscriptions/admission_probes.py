@@ -43,14 +43,16 @@ def check_admission(
     if (refusal := check_shared_trunk(node, channel, link, now_s - RECOVERY_BOUND_S)) is not None:
         return refusal
     if kind is RequestKind.REPAIR:  # Running streams cannot wait for a probe.
+        if route.is_shed and node.overload.cpu.is_host_saturated(now_s):
+            return node.overload.cpu.describe_saturation()
         is_detour = link.source != route.parents[0] and not (route.active and route.active.is_leaving)
         if is_detour and node.overload.has_several_shortages(now_s):
             return route.overload or Refusal("capacity", f"2 or more paths of {node.plan.name} are full")
         return check_replay(node, channel, link, rate_kbps, now_s)
     if kind is RequestKind.MOVE and (channel.admission_state or _would_disturb_probe(node, link, rate_kbps, now_s)):
         return describe_probe(node)
-    if node.overload.is_cpu_limited(now_s):
-        return node.overload.get_refusal(now_s)
+    if (refusal := node.overload.cpu.get_refusal(now_s)) is not None and not node.has_high_priority(channel.index):
+        return refusal
     for estimator in _list_estimators(node, link, kind, now_s):
         if not estimator.can_add_load(rate_kbps, now_s) or _is_probe_premature(node, estimator, rate_kbps, now_s):
             return describe_shortage(node, link, estimator, rate_kbps)

@@ -9,7 +9,6 @@ from relaytree.model.node_plan import NO_NODE, Link
 from relaytree.model.rate_requests import Purpose
 from relaytree.model.sizing import compute_channel_load
 from relaytree.node.core.state import Channel, IncomingLink, NodeState, Phase
-from relaytree.node.core.subscriptions.retry_suppression import is_awaiting_route
 from relaytree.node.core.subscriptions.revocation import check_planned_capacity
 from relaytree.node.core.wire import PathState, RequestKind
 from relaytree.node.timing import PATH_SEARCH_DURATION_S, SUSPICION_TIMEOUT_S
@@ -69,7 +68,7 @@ def select_parent(
     node: NodeState, channel: Channel, demand: Demand, excluded_parents: Container[int] = ()
 ) -> IncomingLink | None:
     """Return the link of the next parent to ask, for a channel with no healthy upstream."""
-    if check_planned_capacity(node, channel) is not None or is_awaiting_route(node, channel):
+    if check_planned_capacity(node, channel) is not None:
         return None
     primary, backup = channel.route.parents
     if not demand.requires_backup:

@@ -5,6 +5,7 @@ which failures, epochs and answers arrive does not matter.
 """
 
 import contextlib
+import heapq
 import math
 
 from relaytree.model.node_plan import NO_NODE
@@ -424,7 +425,7 @@ class UpstreamManager:
             deadlines_s.append(route.candidate.probe_time_s)
         if route.candidate is not None and route.candidate.phase in (Phase.READY, Phase.STANDBY):
             deadlines_s.append(now_s + timing.HEARTBEAT_INTERVAL_S)
-        if route.is_shed or route.is_held:
+        if route.is_shed or (route.is_held and not route.has_retry_slot):
             deadlines_s.append(now_s + timing.CHECK_INTERVAL_S)
         elif channel.missing_ranges:
             deadlines_s += [now_s + timing.SUSPICION_TIMEOUT_S, *(each.deadline_s for each in channel.missing_ranges)]
@@ -592,6 +593,25 @@ class UpstreamManager:
         channel.viewers.clear_refusal()
         route.loss_time_s = route.refusal = route.overload = None
         route.is_blocked = route.is_shed = route.is_held = False
+        if route.has_retry_slot:
+            route.has_retry_slot = False
+            self._release_retries(route.active.link)
+
+    def _release_retries(self, link: IncomingLink) -> None:
+        """A granted retry lets twice as many go at once, so that all return within a few round trips of a heal."""
+        node, now_s = self._node, self._node.clock()
+        channels = [
+            channel
+            for channel in node.off_primary_channels
+            if channel.route.has_retry_slot
+            and channel.route.parents[0] == link.source
+            and channel.route.retry_time_s > now_s
+        ]
+        for channel in heapq.nlargest(2, channels, key=node.get_rank):
+            channel.route.retry_time_s = now_s
+            node.mark_changed(channel)
+        if len(channels) <= 2:
+            link.retries.clear_reservations()
 
     def _advance_move(self, channel: Channel, now_s: float) -> None:
         route = channel.route
@@ -767,7 +787,11 @@ class UpstreamManager:
             # Each epoch permits a retry. Without epochs, the backoff would outlast the streams that wait.
             is_urgent |= is_epoch_overdue(node, channel) and not (route.overload or channel.is_path_slow(now_s))
             self._schedule_retry(channel, now_s, timing.MAX_RETRY_DELAY_S / (2 if is_urgent else 1))
-            if route.loss_time_s and route.refusal and route.refusal.reason == "capacity" and not route.overload:
+            link = node.incoming_links.get(route.parents[0])
+            route.has_retry_slot = link is not None and self.is_retry_budgeted(channel)
+            if link is not None and route.has_retry_slot:
+                route.retry_time_s = link.retries.reserve_retry(route.retry_time_s)
+            elif route.loss_time_s and route.refusal and route.refusal.reason == "capacity" and not route.overload:
                 # Rate may become free at any time, so the last moments of the streams have a retry at each check.
                 start_s = route.loss_time_s + timing.REPAIR_DURATION_S
                 if now_s < route.loss_time_s + timing.GAP_TIMEOUT_S:
@@ -783,6 +807,12 @@ class UpstreamManager:
         delay_s = min(max_delay_s, timing.MIN_RETRY_DELAY_S * 2 ** min(channel.route.retry_count, 16))
         channel.route.retry_time_s = now_s + delay_s * self._node.generator.uniform(0.75, 1.25)
         channel.route.retry_count += 1
+
+    def is_retry_budgeted(self, channel: Channel) -> bool:
+        """Return whether no stream waits for `channel`, and no epoch that keeps its parents can help it."""
+        route, refusal = channel.route, self._node.plan.refusals.get(channel.index)
+        is_futile = route.overload is not None or (refusal is not None and refusal.reason == "unreachable")
+        return route.is_blocked and is_futile and not missing_frames.is_frame_missing(channel, OPEN_END)
 
     def _open_upstream(self, channel: Channel, link: IncomingLink, demand: Demand, now_s: float) -> None:
         node = self._node

@@ -1,0 +1,26 @@
+"""Cores that simulated processes share. A process that becomes runnable waits for one in a FIFO queue."""
+
+from collections import deque
+from collections.abc import Callable
+
+TIME_SLICE_S = 0.003  # A process that stays runnable keeps its core for this long.
+
+
+class SharedCores:
+    def __init__(self, core_count: int) -> None:
+        self._free_count = core_count
+        self._waiting_callbacks: deque[Callable[[], None]] = deque()
+
+    def acquire_core(self, callback: Callable[[], None]) -> None:
+        """Call `callback`, now or later, once it has a core."""
+        if self._free_count:
+            self._free_count -= 1
+            callback()
+        else:
+            self._waiting_callbacks.append(callback)
+
+    def release_core(self) -> None:
+        if self._waiting_callbacks:
+            self._waiting_callbacks.popleft()()
+        else:
+            self._free_count += 1
