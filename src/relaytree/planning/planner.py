@@ -29,6 +29,7 @@ from relaytree.planning.protection.failure_spare import iterate_protection, set_
 from relaytree.planning.protection.heals import size_heal_headroom
 from relaytree.planning.protection.joins import add_distant_arrivals, iterate_join_headroom
 from relaytree.planning.protection.standby import StandbyPlane
+from relaytree.planning.routing.balancing import balance_trunks, requires_balancing
 from relaytree.planning.routing.branches import list_branches
 from relaytree.planning.routing.congestion import CongestionResolver
 from relaytree.planning.routing.descriptors import ChannelDescriptors, select_measured_descriptors
@@ -279,6 +280,11 @@ class Planner:
 
     def refine_first_plan(self) -> None:
         """Improve channels that no epoch has carried, so that moves are free."""
+        if requires_balancing(self.network, self.resolver):
+            self._prepare_full_pass()  # Longer scheduling delays would raise the requirements of the packed trunks.
+            channels = self.demand.sort_by_value(self._all_channels)
+            self.editor.admit_channels(channels)
+            balance_trunks(self.network, self.graph, self.editor, self.resolver, channels)
         self.resolver.negotiate_capacity()
         pair_count = int(self.network.state.channels["served_count"].sum())
         for _ in range(min(_REFINED_PAIR_BUDGET // max(pair_count, 1), _MAX_REFINEMENT_COUNT)):
