@@ -6,12 +6,13 @@ import numpy as np
 from numpy.typing import NDArray
 
 from relaytree.model.directives import EVENT_LEAD_TIME_S, AudienceEvent
+from relaytree.model.node_plan import INGRESS
 from relaytree.planning.demand.forecast import Forecast
 from relaytree.planning.demand.growth import Growth
 from relaytree.planning.demand.viewer_edges import ViewerEdges
 from relaytree.planning.jit.prefetch import prefetch
 from relaytree.planning.tables.network import Network
-from relaytree.planning.tables.state import ADMITTED, EXPECTED, TOGGLED, WATCHED, Indexes, entry_kernel
+from relaytree.planning.tables.state import ADMITTED, EXPECTED, STANDBY, TOGGLED, WATCHED, Indexes, entry_kernel
 
 # A site that has had no viewer for this long loses its join headroom, so its first join waits for an epoch.
 SITE_IDLE_TIMEOUT_S = 3600.0
@@ -19,6 +20,8 @@ SITE_IDLE_TIMEOUT_S = 3600.0
 # always covers the time in which a join is reported, planned and moved to its primary parent.
 _MAX_TURNOVER = 0.35
 _MIN_HORIZON_S = 2.0
+# In a site with this many pairs, of which this share is steered, no viewer is forecast at an edge that steering omits.
+_MIN_STEERED_PAIR_COUNT, _MIN_STEERED_SHARE = 200, 0.999
 _ROWS_PER_BATCH = 100_000  # The temporary arrays of a batch stay in the cache.
 _PREFETCH_DISTANCE = 8
 _MAX_VIEWER_COUNT = np.iinfo(np.uint16).max
@@ -141,6 +144,12 @@ class Demand:
             pair_counts = self._network.sum_by_site(self._forecast.edge_pair_counts)
             self.growth.record_sample(self.site_viewers, pair_counts, now_s)
 
+    def _select_edges_without_role(self) -> NDArray[np.bool_]:
+        """Return whether each node is neither a standby nor a home edge. Without lanes, any edge can be a home edge."""
+        state = self._network.state
+        has_role = (state.lane_parents == INGRESS).any(axis=0) | (state.nodes["rank"] >= STANDBY)
+        return np.asarray(~has_role & state.channels["follows_lane"].any())
+
     def forecast_arrivals(self, horizon_s: float, now_s: float) -> NDArray[np.float32]:
         """Return the argument of `iterate_join_headroom`, and write each node's `arrival_share`."""
         nodes = self._network.state.nodes
@@ -158,9 +167,8 @@ class Demand:
         self.last_viewer_times_s[self.site_viewers.any(axis=0)] = now_s
         arrivals[:, self.last_viewer_times_s < now_s - SITE_IDLE_TIMEOUT_S] = -1
         arrivals[self._network.is_channel_removed | (horizon_s == 0)] = -1
-        shares = self._forecast.get_edge_shares(nodes["is_edge"] & ~self._network.is_node_removed)
-        # A standby below the main standby passes on the joins of its group.
-        has_parent = nodes["local_backup"] < len(nodes)
-        group_shares = np.bincount(nodes["local_backup"][has_parent], shares[has_parent], len(nodes))
-        nodes["arrival_share"] = shares + group_shares * has_parent
+        is_steered = (steered_shares >= _MIN_STEERED_SHARE) & (sum_by_site(pair_counts) >= _MIN_STEERED_PAIR_COUNT)
+        is_bypassed = is_steered[nodes["site"]] & self._select_edges_without_role()
+        shares = self._forecast.get_edge_shares(nodes["is_edge"] & ~self._network.is_node_removed & ~is_bypassed)
+        nodes["arrival_share"] = np.where(is_bypassed, -1, shares)
         return arrivals

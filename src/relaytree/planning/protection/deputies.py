@@ -59,7 +59,9 @@ def _list_spare_links(network: Network, branches: Records) -> tuple[NDArray[Any]
     main_deputies = state.main_standbys.astype(np.int64)
     main_deputies[sites[deputies == INGRESS]] = np.flatnonzero(deputies == INGRESS)
     links, is_standby = network.links, state.main_standbys[sites] == np.arange(len(sites))
-    rates_kbps = state.headrooms["join_rate_kbps"][: len(links)].astype(np.float64)
+    headrooms = state.headrooms[: len(links)]
+    # The joins on a lane's link have their spare on the standby's link.
+    rates_kbps = (headrooms["join_rate_kbps"] * (headrooms["join_total_kbps"] > 0)).astype(np.float64)
     # Edges also join the channels that a standby receives for its own viewers, of which its deputy may have some.
     branches = branches[is_standby[branches["node"]]]
     branches = branches[state.flags[branches["channel"], main_deputies[sites[branches["node"]]]] & ACTIVE == 0]

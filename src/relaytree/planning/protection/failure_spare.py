@@ -42,6 +42,8 @@ from relaytree.planning.tables.state import (
 
 # Spare rate for replay, as a share of the rate that a failure moves to the link.
 REPLAY_FRACTION = 0.15
+# The descriptors of variable streams rise between two sizings. The link's join headroom counts toward this margin.
+_VARIABLE_GROWTH_FACTOR = 1.04
 # Of the channels that an edge relays without viewers, its spare covers the rate of this many of the largest.
 _UNREPORTED_CHANNEL_COUNT = 2
 # A link that has headroom only queues for this share of the smallest slack that a fastest path leaves after a detour.
@@ -62,7 +64,12 @@ _BACKUP_NODE_DTYPE = create_dtype(
     is_backup_parent="?",
 )
 _UNWATCHED_FIELDS = (*(f"unwatched_{field}" for field in LOAD_FIELDS), *(f"max_{field}" for field in LOAD_FIELDS))
-_BACKUP_LINK_DTYPE = create_dtype(**dict.fromkeys(LOAD_FIELDS + FAILURE_FIELDS + _UNWATCHED_FIELDS, "f4"), is_short="?")
+_BACKUP_LINK_DTYPE = create_dtype(
+    **dict.fromkeys(LOAD_FIELDS + FAILURE_FIELDS + _UNWATCHED_FIELDS, "f4"),
+    lane_mask="u4",  # The lanes of the current failure's channels.
+    worst_lane_count="u1",
+    is_short="?",
+)
 
 
 def iterate_protection(
@@ -100,8 +107,8 @@ def iterate_protection(
         failures = np.arange(step, len(offsets) - 1, step_count)
         map_batches(partial(simulate_failures, failures), len(failures), min_batch_size)
     if is_short is None:
-        clear_headroom(network, (*FAILURE_FIELDS, "protection_kbps"))
-        for field in FAILURE_FIELDS:
+        clear_headroom(network, (*FAILURE_FIELDS, "worst_lane_count", "protection_kbps"))
+        for field in (*FAILURE_FIELDS, "worst_lane_count"):
             network.state.headrooms[field][rows] = np.max([result[field] for result in results], axis=0)
         _size_protection(network.state, rows)
 
@@ -206,6 +213,7 @@ def _prepare_trunk_links(state: State, sources: NDArray[np.uint16]) -> None:
 
 @inline_kernel
 def _add_channel(link: Record, channel: Record, is_unwatched: bool) -> None:
+    link.lane_mask |= 1 << channel.lane
     if is_unwatched:
         link.unwatched_rate_kbps += channel.rate_kbps
         link.unwatched_burst_power += channel.burst_power
@@ -228,6 +236,10 @@ def _finish_failure(link: Record) -> None:
     link.worst_rate_kbps = max(link.worst_rate_kbps, link.rate_kbps)
     link.worst_burst_power = max(link.worst_burst_power, link.burst_power)
     link.worst_variance = max(link.worst_variance, link.variance)
+    lane_count = 0
+    while link.lane_mask:
+        link.lane_mask, lane_count = link.lane_mask & (link.lane_mask - 1), lane_count + 1
+    link.worst_lane_count = max(link.worst_lane_count, lane_count)
     link.rate_kbps = link.burst_power = link.variance = 0.0
     link.unwatched_rate_kbps = link.unwatched_burst_power = link.unwatched_variance = 0.0
     link.max_rate_kbps = link.max_burst_power = link.max_variance = 0.0
@@ -309,11 +321,17 @@ def _simulate_failures(
             _finish_failure(links[touched_links[position]])
 
 
+@kernel
+def size_failure_spare(link: Record, headroom: Record) -> None:
+    """Write `protection_kbps` for the worst failure's load."""
+    if headroom.worst_rate_kbps > 0:
+        replay_kbps = link.rate_kbps + (1 + REPLAY_FRACTION) * headroom.worst_rate_kbps
+        growth_factor = _VARIABLE_GROWTH_FACTOR if headroom.worst_variance > 0 else 1.0
+        required_kbps = max(growth_factor * size_with_failure(link, headroom, 0.0, 0.0, 0.0), replay_kbps)
+        headroom.protection_kbps = math.ceil(required_kbps) + 1 - link.required_kbps
+
+
 @entry_kernel
 def _size_protection(state: State, link_indexes: Positions) -> None:
     for index in link_indexes:
-        link, headroom = state.links[index], state.headrooms[index]
-        if headroom.worst_rate_kbps > 0:
-            replay_kbps = link.rate_kbps + (1 + REPLAY_FRACTION) * headroom.worst_rate_kbps
-            required_kbps = max(size_with_failure(link, headroom, 0.0, 0.0, 0.0), replay_kbps)
-            headroom.protection_kbps = math.ceil(required_kbps) + 1 - link.required_kbps
+        size_failure_spare(state.links[index], state.headrooms[index])

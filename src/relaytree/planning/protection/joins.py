@@ -14,8 +14,11 @@ from relaytree.planning.protection.failure_spare import (
     clear_headroom,
     prepare_link,
     reserve_backup_links,
+    size_failure_spare,
     size_with_failure,
 )
+from relaytree.planning.protection.lane_joins import OVERFLOW_SHARE, LaneJoins
+from relaytree.planning.steiner.graph import Floats
 from relaytree.planning.tables.network import Network
 from relaytree.planning.tables.state import (
     ACTIVE,
@@ -23,7 +26,9 @@ from relaytree.planning.tables.state import (
     JOIN_MAX_FIELDS,
     JOIN_SUM_FIELDS,
     LINK_COUNT,
+    NO_INDEX,
     UNUSABLE,
+    Indexes,
     Positions,
     Rates,
     Record,
@@ -53,13 +58,24 @@ _JOIN_GROUP_COUNT = 8
 _MAX_EPOCH_JOIN_DELAY_MS, _DISTANT_ARRIVAL_COUNT = 160.0, 32
 
 _WORST_JOINS_DTYPE = create_dtype(rate_kbps="f8", total="f8", density="f8")
-_EDGE_JOINS_DTYPE = create_dtype(**dict.fromkeys((*JOIN_SUM_FIELDS, *JOIN_MAX_FIELDS, "arrival_share"), "f4"))
+_EDGE_JOINS_DTYPE = create_dtype(
+    **dict.fromkeys((*JOIN_SUM_FIELDS, *JOIN_MAX_FIELDS, "arrival_share"), "f4"),
+    edge="u4",
+    backup_row="i4",  # NO_INDEX for a main standby.
+    passed_share="f4",  # Of the current channel's arrivals in the site: what a standby's group passes on to it.
+    lane_mean_kbps="f4",  # Of the joins that try the headroom of a lane's link first.
+    max_lane_rate_kbps="f4",  # See `LaneJoins.max_rates_kbps`.
+)
 
 
 @inline_kernel
-def _add_join(joins: Record, rate_kbps: float, burst_density: float, variance_density: float, arrivals: Any) -> None:
-    """A channel joins at most once. `probability` is a close upper bound of 1 - exp(-arrivals)."""
-    probability = min(arrivals / (np.float32(1) + np.float32(0.5) * arrivals), np.float32(1))
+def _compute_probability(arrivals: Any) -> Any:
+    """A channel joins at most once. The result is a close upper bound of 1 - exp(-arrivals)."""
+    return min(arrivals / (np.float32(1) + np.float32(0.5) * arrivals), np.float32(1))
+
+
+@inline_kernel
+def _add_join(joins: Record, rate_kbps: float, burst_density: float, variance_density: float, probability: Any) -> None:
     joins.join_mean_kbps += probability * rate_kbps
     joins.join_variance += probability * (np.float32(1) - probability) * rate_kbps * rate_kbps
     joins.join_total_kbps += rate_kbps
@@ -90,11 +106,18 @@ def add_distant_arrivals(network: Network, graph: SiteGraph, arrivals: Rates) ->
 def iterate_join_headroom(network: Network, arrivals: Rates, step_count: int) -> Iterator[None]:
     """Write `join_kbps`. `arrivals` has the viewers expected in the horizon by [channel, site], negative to skip one.
 
-    A join finds no headroom on its primary link, so it loads the edge's backup link and the standby's primary route.
+    A join that its lane's link does not admit loads the edge's backup link and the standby's primary route.
     """
     state, sources = network.state, np.empty(arrivals.shape, np.uint16)
-    joins = np.zeros((_JOIN_GROUP_COUNT, len(state.site_edges)), _EDGE_JOINS_DTYPE)
-    joins["arrival_share"] = state.nodes["arrival_share"][state.site_edges]
+    edges, edge_rows = _sort_edges(state), np.full(NO_NODE + 1, NO_INDEX)
+    joins, lane_joins = np.zeros((_JOIN_GROUP_COUNT, len(edges)), _EDGE_JOINS_DTYPE), LaneJoins(network, edges)
+    edge_rows[edges], joins["edge"], joins["arrival_share"] = (
+        np.arange(len(edges)),
+        edges,
+        state.nodes["arrival_share"][edges],
+    )
+    joins["backup_row"] = edge_rows[state.nodes["local_backup"][edges]]
+    joins["max_lane_rate_kbps"] = lane_joins.max_rates_kbps
     step_offsets = np.arange(1, step_count) * len(arrivals) // (step_count * _JOIN_GROUP_COUNT) * _JOIN_GROUP_COUNT
     for channels in np.split(np.arange(len(arrivals)), step_offsets):
         arguments, group_size = (channels, arrivals, sources, joins), len(channels) // _JOIN_GROUP_COUNT
@@ -104,11 +127,18 @@ def iterate_join_headroom(network: Network, arrivals: Rates, step_count: int) ->
         joins[field][0] = joins[field].sum(axis=0) if field in JOIN_SUM_FIELDS else joins[field].max(axis=0)
     rows = _find_former_standby_links(network)
     clear_headroom(network, (*JOIN_MAX_FIELDS, *JOIN_SUM_FIELDS, "join_rate_kbps", "join_kbps"))
-    offsets = network.state.nodes["edge_offset"][network.links["target"][rows]]
     for field in JOIN_SUM_FIELDS + JOIN_MAX_FIELDS:
-        network.state.headrooms[field][rows] = joins[field][0, offsets]
+        network.state.headrooms[field][rows] = joins[field][0, edge_rows[network.links["target"][rows]]]
     reserve_backup_links(network)
-    _size_joins(network.state, arrivals, sources, joins[0], tabulate_worst_joins(state.channels))
+    exposed_kbps = lane_joins.size_headroom(joins["lane_mean_kbps"].sum(axis=0))
+    _size_joins(network.state, arrivals, sources, joins[0], exposed_kbps, tabulate_worst_joins(state.channels))
+
+
+def _sort_edges(state: State) -> Indexes:
+    """Return `site_edges` with each edge before its backup parent, so that a site's main standby is its last."""
+    nodes = state.nodes[state.site_edges]
+    is_standby = np.isin(state.site_edges, nodes["local_backup"])
+    return state.site_edges[np.lexsort((is_standby, nodes["local_backup"] == INGRESS, nodes["site"]))]
 
 
 def _find_former_standby_links(network: Network) -> Positions:
@@ -140,13 +170,18 @@ def bound_total(worst_joins: Records, rate_kbps: float, max_density: float) -> f
 
 @entry_kernel
 def _sum_joins(
-    state: State, groups: Positions, channels: Positions, arrivals: Rates, sources: NDArray[np.uint16], joins: Records
+    state: State,
+    groups: Positions,
+    channels: Positions,
+    arrivals: Rates,
+    sources: NDArray[np.uint16],
+    joins: Records,
 ) -> None:
-    """Sum the joins of each edge in `joins[group, edge offset]`.
+    """Sum the joins of each edge in `joins[group]`, whose rows have the order of `_sort_edges`.
 
     Replaces `arrivals` by those that pass each main standby. `sources` gets its parent, or NO_NODE if none can.
     """
-    sites, standbys = state.site_work, state.main_standbys
+    sites, standbys, overflow_share = state.site_work, state.main_standbys, np.float32(OVERFLOW_SHARE)
     for group in groups:
         for channel_index in channels[group::_JOIN_GROUP_COUNT]:
             channel, flags, parents = (
@@ -155,17 +190,26 @@ def _sum_joins(
                 state.parents[channel_index],
             )
             rate_kbps, burst_density, variance_density = _get_load(channel)
+            lane_parents = state.lane_parents[channel.lane]
             for site in range(len(sites)):
                 sites[site].arrival_count, sources[channel_index, site] = 0.0, NO_NODE
             for site in range(len(sites)):
-                node, arrival_count, site_share = to_int(standbys[site]), arrivals[channel_index, site], np.float32(0)
+                node, arrival_count, passed_share = to_int(standbys[site]), arrivals[channel_index, site], np.float32(0)
                 if arrival_count < 0 or node == NO_NODE:
                     continue
-                for offset in range(state.site_offsets[site], state.site_offsets[site + 1]):
-                    edge, item = np.uint32(state.site_edges[offset]), joins[group, np.uint32(offset)]
-                    if not flags[edge] & ACTIVE and parents[edge] != NO_NODE:
-                        site_share += item.arrival_share
-                        _add_join(item, rate_kbps, burst_density, variance_density, arrival_count * item.arrival_share)
+                for row in range(state.site_offsets[site], state.site_offsets[site + 1]):
+                    item = joins[group, np.uint32(row)]
+                    edge, passed_share, item.passed_share = item.edge, item.passed_share, np.float32(0)
+                    if flags[edge] & ACTIVE or parents[edge] == NO_NODE or item.arrival_share < 0:
+                        continue
+                    parent, passed_share = parents[edge], passed_share + item.arrival_share
+                    probability = _compute_probability(arrival_count * passed_share)
+                    if rate_kbps <= item.max_lane_rate_kbps and parent == lane_parents[edge] and flags[parent] & ACTIVE:
+                        item.lane_mean_kbps += probability * rate_kbps
+                        probability, passed_share = overflow_share * probability, overflow_share * passed_share
+                    _add_join(item, rate_kbps, burst_density, variance_density, probability)
+                    if item.backup_row != NO_INDEX:
+                        joins[group, np.uint32(item.backup_row)].passed_share += passed_share
                 # The inactive ancestors of a main standby are main standbys too, except on retained routes.
                 for _ in range(len(sites)):
                     ancestor = state.nodes[node].site
@@ -173,7 +217,7 @@ def _sum_joins(
                         break
                     if arrival_count == 0 and sources[channel_index, ancestor] != NO_NODE:
                         break
-                    sites[ancestor].arrival_count += arrival_count * min(site_share, 1.0)
+                    sites[ancestor].arrival_count += arrival_count * passed_share
                     sources[channel_index, ancestor] = node = to_int(parents[node])
             for site in range(len(sites)):
                 arrivals[channel_index, site] = sites[site].arrival_count
@@ -181,16 +225,18 @@ def _sum_joins(
 
 @entry_kernel
 def _size_joins(
-    state: State, arrivals: Rates, sources: NDArray[np.uint16], edge_joins: Records, worst_joins: Records
+    state: State,
+    arrivals: Rates,
+    sources: NDArray[np.uint16],
+    edge_joins: Records,
+    exposed_kbps: Floats,
+    worst_joins: Records,
 ) -> None:
     """Add the results of `_sum_joins` to the links, and size their headroom."""
     nodes, headrooms = state.nodes, state.headrooms
-    for offset, edge in enumerate(state.site_edges):
-        if nodes[edge].local_backup < INGRESS:
-            headroom, item = (
-                headrooms[prepare_link(state, to_int(nodes[edge].local_backup), to_int(edge))],
-                edge_joins[offset],
-            )
+    for item in edge_joins:
+        if nodes[item.edge].local_backup < INGRESS:
+            headroom = headrooms[prepare_link(state, to_int(nodes[item.edge].local_backup), to_int(item.edge))]
             headroom.join_mean_kbps, headroom.join_variance = item.join_mean_kbps, item.join_variance
             headroom.join_total_kbps, headroom.join_max_rate_kbps = item.join_total_kbps, item.join_max_rate_kbps
             headroom.join_max_burst_density = item.join_max_burst_density
@@ -203,24 +249,40 @@ def _size_joins(
                 if sources[channel_index, site] != NO_NODE:
                     index = prepare_link(state, to_int(sources[channel_index, site]), to_int(state.main_standbys[site]))
                     _add_join(
-                        headrooms[index], rate_kbps, burst_density, variance_density, arrivals[channel_index, site]
+                        headrooms[index],
+                        rate_kbps,
+                        burst_density,
+                        variance_density,
+                        _compute_probability(arrivals[channel_index, site]),
                     )
     for channel_index, channel in enumerate(state.channels):
         relay = to_int(nodes[channel.origin].join_relay)
         if relay != NO_NODE and channel.branch_count == 0 and sources[channel_index, nodes[relay].site] == relay:
             rate_kbps, burst_density, variance_density = _get_load(channel)
             headroom = headrooms[prepare_link(state, to_int(channel.origin), relay)]
-            _add_join(headroom, rate_kbps, burst_density, variance_density, arrivals[channel_index, nodes[relay].site])
+            _add_join(
+                headroom,
+                rate_kbps,
+                burst_density,
+                variance_density,
+                _compute_probability(arrivals[channel_index, nodes[relay].site]),
+            )
     for index in range(1, state.counters[LINK_COUNT]):
         if headrooms[index].join_total_kbps > 0:
             link = state.links[index]
             is_edge_backup = nodes[link.target].local_backup == link.source
-            _size_join_headroom(link, headrooms[index], is_edge_backup, worst_joins)
+            moved_kbps = exposed_kbps[link.target] * is_edge_backup
+            _size_join_headroom(link, headrooms[index], is_edge_backup, moved_kbps, worst_joins)
 
 
 @kernel
-def _size_join_headroom(link: Record, headroom: Record, is_edge_backup: bool, worst_joins: Records) -> None:
-    """Any channels with a summed rate of `join_rate_kbps` fit beside the worst failure, and share its replay rate."""
+def _size_join_headroom(
+    link: Record, headroom: Record, is_edge_backup: bool, exposed_kbps: float, worst_joins: Records
+) -> None:
+    """Any channels with a summed rate of `join_rate_kbps` fit beside the worst failure, and share its replay rate.
+
+    That failure also moves joins of `exposed_kbps` from the lanes' links.
+    """
     rate_kbps = to_float(headroom.join_mean_kbps) + _JOIN_DEVIATIONS * math.sqrt(headroom.join_variance)
     max_rate_kbps = to_float(headroom.join_max_rate_kbps)
     rate_kbps += min(max_rate_kbps, _MAX_TAIL_DEVIATIONS * math.sqrt(headroom.join_variance))
@@ -230,8 +292,11 @@ def _size_join_headroom(link: Record, headroom: Record, is_edge_backup: bool, wo
         extra_kbps = min(_SPARE_SHARE * headroom.worst_rate_kbps, _MAX_EXTRA_JOIN_COUNT * max_rate_kbps)
         rate_kbps = max(rate_kbps, max_rate_kbps) + extra_kbps * (extra_kbps > max_rate_kbps / 2)
     rate_kbps = min(rate_kbps, headroom.join_total_kbps)
-    burst_power = bound_total(worst_joins[0], rate_kbps, headroom.join_max_burst_density)
-    variance = bound_total(worst_joins[1], rate_kbps, headroom.join_max_variance_density)
+    burst_power = bound_total(worst_joins[0], rate_kbps + exposed_kbps, headroom.join_max_burst_density)
+    variance = bound_total(worst_joins[1], rate_kbps + exposed_kbps, headroom.join_max_variance_density)
+    if exposed_kbps > 0:
+        headroom.worst_rate_kbps += exposed_kbps
+        size_failure_spare(link, headroom)
     headroom.join_rate_kbps, headroom.join_burst_power, headroom.join_load_variance = rate_kbps, burst_power, variance
     required_kbps = size_with_failure(link, headroom, rate_kbps, burst_power, variance)
     headroom.join_kbps = max(math.ceil(required_kbps) + 1 - link.required_kbps - headroom.protection_kbps, 0.0)

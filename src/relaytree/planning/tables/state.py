@@ -144,6 +144,7 @@ HEADROOM_DTYPE = create_dtype(
     join_kbps="f4",
     deputy_kbps="f4",  # Further failure spare, for the joins that a failed standby relayed.
     heal_kbps="f4",
+    worst_lane_count="i4",  # The most lanes whose channels one failure moves to the link.
     backup_index="i4",  # Among the links of the backup plane, from 1.
 )
 # By link: what the epochs have promised.
