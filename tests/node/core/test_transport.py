@@ -157,7 +157,10 @@ async def test_every_tree_changes_in_every_epoch_without_a_lost_frame():
     nodes = [create_node(index, addresses) for index in range(6)]
     async with serve_nodes(nodes, addresses, draw_tree(generator, 6)):
         listeners, sequences = [await watch_channel(node) for node in nodes[1:]], set()
-        for _ in range(20):
+        for epoch_count in range(200):
+            # A move ends by acknowledgement, so a busy machine needs more epochs for as many moves.
+            if epoch_count >= 20 and sum(node.get_status().counters.switchover_count for node in nodes) > 60:
+                break
             routes = [draw_tree(generator, 6)]
             for node in generator.sample(nodes, len(nodes)):
                 apply_plan(node, addresses, [CHANNEL], routes, LIMIT_KBPS)
