@@ -1,11 +1,16 @@
 """Networks whose capacities leave little more than a planted solution requires."""
 
+from collections import Counter
+from dataclasses import replace
+
 import msgspec
 import numpy as np
 import pytest
 
 from benchmarks.tight_networks import count_running_refusals, create_network
-from relaytree.model.topology import Node, Site
+from relaytree.model.topology import Node, Site, Topology
+from relaytree.planning.settings import PlannerSettings, Protection
+from relaytree.testbed.builtin_scenarios import ScenarioParameters, generate_scenario
 from tests.support.planning import EngineDriver, create_channel, create_topology, create_trunk
 
 
@@ -85,3 +90,28 @@ def test_pair_that_is_refused_between_two_reliefs_does_not_wait_for_a_full_plan(
     assert not driver.settle(1.7).refused_pairs
     driver.set_viewers([(1, 2)], 1, is_blocked=True)
     assert not driver.settle(1.0).refused_pairs
+
+
+def create_tight_backbone(seed: int) -> tuple[Topology, list[tuple[int, int]]]:
+    """Return a sparse backbone whose trunks have 2% more than a plan without margins requires, and its pairs."""
+    parameters = ScenarioParameters(metro_count=14, edge_count=42, channel_count=600, viewer_count=60_000, duration_s=1)
+    scenario = generate_scenario(replace(parameters, nearest_trunk_count=3), seed)
+    topology, pairs = scenario.topology, scenario.get_demand_at(0)[["channel", "edge"]].tolist()
+    inspector = EngineDriver(topology, pairs, PlannerSettings(protection=Protection.NONE, hop_margin_ms=0)).settle(0)
+    assert not inspector.refused_pairs
+    used_kbps = Counter()
+    for link in inspector.link_channels:
+        used_kbps[tuple(topology.nodes[node].site for node in link)] += inspector.get_required_kbps(link)
+    trunks = [
+        msgspec.structs.replace(trunk, capacity_mbps=1.02 * rate_kbps / 1000)
+        for trunk in topology.trunks
+        if (rate_kbps := used_kbps[trunk.source_site, trunk.target_site])
+    ]
+    return msgspec.structs.replace(topology, trunks=tuple(trunks)), pairs
+
+
+@pytest.mark.parametrize("seed", range(2))
+def test_first_plan_serves_nearly_every_pair_of_a_sparse_backbone_with_two_percent_of_slack(seed: int) -> None:
+    """Trees that are solved in turn leave 2 to 3% of the pairs unserved."""
+    topology, pairs = create_tight_backbone(seed)
+    assert len(EngineDriver(topology, pairs).settle(0).refused_pairs) < 0.008 * len(pairs)
