@@ -18,7 +18,7 @@ import typer
 from benchmarks.unseen_scenarios import create_scenario
 from relaytree.model.scenario import Scenario
 from relaytree.planning.engine import compile_kernels
-from relaytree.testbed.bill_model.report import SimulationReport
+from relaytree.testbed.bill_model.report import Outage, SimulationReport
 from relaytree.testbed.bill_model.simulator import SimulationSettings, simulate_scenario
 from relaytree.testbed.builtin_scenarios import SCENARIO_PARAMETERS, ScenarioParameters, generate_scenario
 from relaytree.testbed.video.settings import VideoKind, VideoSettings
@@ -26,6 +26,7 @@ from relaytree.testbed.video.settings import VideoKind, VideoSettings
 VBR_TRACES, MIXED_TRACES = "frames/*", "frames*/*"
 ONSET_S = 60.0
 ONSET = {"correlation_start_s": ONSET_S}
+OUTAGE = {"outage_start_s": 180.0, "outage_duration_s": 20.0}  # In the kick-off.
 
 
 @dataclass(frozen=True)
@@ -50,6 +51,13 @@ CASES = {
     "unseen/seed-8-mixed": Case(MIXED_TRACES, seed=8),
     "unseen/germany50-mixed": Case(MIXED_TRACES, "sndlib-germany50", 9),
     "unseen/janos-us-ca": Case(scenario="sndlib-janos-us-ca", seed=10),
+    **{f"outage/seed-{seed}": Case(seed=seed, settings=OUTAGE) for seed in (101, 102, 103)},
+    "outage/steered": Case(seed=104, settings={"is_steered": True, **OUTAGE}),
+    "outage/periodic": Case("periodic", seed=105, settings=OUTAGE),
+    "outage/curlew-300": Case(scenario="curlew-300", seed=106, settings=OUTAGE),
+    "outage/x264": Case("frames_x264/*", seed=107, settings=OUTAGE),
+    "outage/germany50": Case(MIXED_TRACES, "sndlib-germany50", 9, settings=OUTAGE),
+    "outage/janos-us-ca": Case(scenario="sndlib-janos-us-ca", seed=10, settings=OUTAGE),
     "correlated/feeds-of-4": Case(video={"channels_per_feed": 4, **ONSET}),
     "correlated/feeds-of-20": Case(video={"channels_per_feed": 20, **ONSET}),
     "correlated/aligned-keyframes": Case(video={"has_aligned_keyframes": True, **ONSET}),
@@ -63,6 +71,7 @@ CASES = {
 HEADERS = (
     *("bill", "/ bound", "refused", "unprotected", "late pairs", "seconds with a late frame", "worst delay, ms"),
     *("waiting viewers", "epochs/s", "moved per full plan", "changes/min", "in 1 Gbit/s steps", "trunks"),
+    *("overloaded links", "joins that wait for the outage's end", "pairs without a repair after it"),
 )
 
 
@@ -91,7 +100,7 @@ def format_late_seconds(report: SimulationReport) -> str:
 
 
 def format_row(name: str, report: SimulationReport) -> str:
-    start_s = CASES[name].start_s
+    start_s, outage = CASES[name].start_s, report.outage or Outage(0.0, 0.0)
     bill = np.mean([each.bill for each in report.samples if each.time_s >= start_s]) if start_s else report.bill.total
     values = (
         *(f"{bill:,.0f}", f"{bill / report.reference_bound:.3f}", f"{report.refusal_count:,}"),
@@ -100,6 +109,7 @@ def format_row(name: str, report: SimulationReport) -> str:
         f"{report.epoch_count / report.duration_s:.1f}",
         f"{max(plan.moved_fraction for plan in report.full_plans):.2%}",
         *(f"{report.reservation_changes_per_minute:,.0f}", f"{report.stepped_bill:,.0f}", report.trunk_count),
+        *(report.overloaded_link_count, outage.join_count - outage.served_join_count, outage.unrepaired_pair_count),
     )
     return f"| {name} | {' | '.join(map(str, values))} |"
 
