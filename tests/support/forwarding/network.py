@@ -266,6 +266,9 @@ class Process:
     def record_event(self, event: str, **fields: object) -> None:
         self.network.loop_checker.record_event(event, fields)
 
+    def join_frame(self, header: bytes, payload: Buffer) -> bytes:
+        return header + payload
+
     def send_writes(self, writes: Sequence[Write], deadline_s: float) -> list[int]:
         if self.core.state.clock() > deadline_s:
             return [NOT_SENT] * len(writes)

@@ -85,6 +85,9 @@ class Environment(Protocol):
     def send_writes(self, writes: Sequence[Write], deadline_s: float) -> Sequence[int]:
         """Return the size that each connection has accepted, or `NOT_SENT` if its turn came after `deadline_s`."""
 
+    def join_frame(self, header: bytes, payload: Buffer) -> Buffer:
+        """Return the concatenation, which lasts about as long as a received frame."""
+
     def schedule_processing(self) -> None:
         """Call `ForwardingCore.process_events` soon."""
 

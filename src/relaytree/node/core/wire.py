@@ -306,6 +306,18 @@ def decode_parent_message(data: bytes) -> ParentMessage:
         raise LinkProtocolError(f"invalid control message: {error}") from error
 
 
+_FRAME_KIND = int(MessageKind.FRAME)
+
+
+def encode_frame_header(
+    channel: int, watermark: int, flags: int, sequence: int, origin_time_us: int, length: int, ingest_time_us: int
+) -> bytes:
+    """The bits of `flags` above its first byte are the record kind; see `stamps.STAMPED_FLAG`."""
+    return FRAME_HEADER.pack(
+        _FRAME_KIND, channel, watermark, ingest_time_us, flags >> 8, flags & 0xFF, length, sequence, origin_time_us
+    )
+
+
 def encode_frame(
     channel: int,
     watermark: int,
@@ -315,9 +327,8 @@ def encode_frame(
     payload: bytes | memoryview,
     ingest_time_us: int = 0,
 ) -> bytes:
-    """The bits of `flags` above its first byte are the record kind; see `stamps.STAMPED_FLAG`."""
-    fields = (channel, watermark, ingest_time_us, flags >> 8, flags & 0xFF, len(payload), sequence, origin_time_us)
-    return FRAME_HEADER.pack(MessageKind.FRAME, *fields) + payload
+    fields = channel, watermark, flags, sequence, origin_time_us
+    return encode_frame_header(*fields, len(payload), ingest_time_us) + payload
 
 
 def replace_watermark(frame: bytes | memoryview, channel: int, watermark: int) -> bytes:

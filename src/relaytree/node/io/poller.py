@@ -50,8 +50,8 @@ class Poller:
         self._loop = asyncio.get_running_loop()
         self._epoll = select.epoll()
         self._registrations: dict[int, _Registration] = {}
-        self._arena = ReceiveArena()
-        self._reader = BatchReader[_Registration](self._arena)
+        self.arena = ReceiveArena()
+        self._reader = BatchReader[_Registration](self.arena)
         self.writer = BatchWriter(core.state.channel_table.ranges, count_available_cpus())
         self._timer: asyncio.Handle | None = None
         self._timer_time_s = math.inf
@@ -87,7 +87,7 @@ class Poller:
             self._core.state.leaf_tick_s = self._ticks.leaf_tick_s
             times = CpuTimes(time.thread_time() - self.deferrable_cpu_time_s, wait_time_ns / 1e9, slice_count)
             self._core.record_cpu_times(times, now_s)
-            self._arena.release_idle_blocks(now_s)
+            self.arena.release_idle_blocks(now_s)
 
     def close(self) -> None:
         self._is_closed = True

@@ -55,6 +55,16 @@ class ReceiveArena:
                 block = self._take_huge_block() or block
             self._start_block(block or self._take_new_block())
 
+    def store_frame(self, header: bytes, payload: bytes | memoryview, now_s: float) -> bytes | memoryview:
+        """Return the concatenation. An origin's frames in the heap would make each other allocation a cache miss."""
+        view, start = self.view, self.offset
+        middle = start + len(header)
+        if (end := middle + len(payload)) > len(view):
+            return header + payload
+        view[start:middle], view[middle:end] = header, payload
+        self.take_data(end - start, now_s)
+        return view[start:end]
+
     def release_idle_blocks(self, now_s: float) -> None:
         """One idle block remains. Otherwise a node that fills a block in over 0.5 s would fault in each page anew."""
         blocks, idle_time_s = self._full_blocks, now_s - MAX_IDLE_DURATION_S

@@ -21,7 +21,7 @@ from relaytree.node.core.links.handshake import Handshake, Hello
 from relaytree.node.core.links.shaper import Write
 from relaytree.node.core.state import OutgoingLink
 from relaytree.node.core.wire import LinkProtocolError
-from relaytree.node.interface import ViewerLoad
+from relaytree.node.interface import Buffer, ViewerLoad
 from relaytree.node.io.connections import (
     BBR_CHECK_INTERVAL_S,
     BBR_RESTART_INTERVAL_S,
@@ -142,6 +142,9 @@ class NetworkNode(ForwardingCore):
     def connect_to_source(self, source: int, epoch: int) -> None:
         timeout_s = CONNECT_TIMEOUT_S + 2 * self.state.incoming_links[source].answer_delay_s
         self._start_task(self._connect_link(source, epoch, timeout_s))
+
+    def join_frame(self, header: bytes, payload: Buffer) -> Buffer:
+        return self._poller.arena.store_frame(header, payload, time.monotonic())
 
     def send_writes(self, writes: Sequence[Write], deadline_s: float) -> Sequence[int]:
         return self._poller.writer.send_writes(cast("Sequence[SocketWrite]", writes), deadline_s)

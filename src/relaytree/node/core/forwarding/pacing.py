@@ -60,7 +60,7 @@ class WaitingFrame:
     arrival_time_s: float  # Its ingest time.
     origin_time_us: int  # The same on the wall clock, which only viewers read.
     partial: PartialFrame | None = None  # Set from its first fragment on. Then it has its sequence number.
-    message: bytes = b""  # From which its fragments are cut.
+    message: Buffer = b""  # From which its fragments are cut.
 
     @property
     def unsent_size(self) -> int:

@@ -33,7 +33,7 @@ from relaytree.node.core.wire import (
     KeepaliveKind,
     MessageKind,
     encode_fragment,
-    encode_frame,
+    encode_frame_header,
 )
 from relaytree.node.interface import Buffer, FrameSource
 from relaytree.node.stamps import STAMPED_FLAG
@@ -127,13 +127,15 @@ def _set_pacing_wait(channel: Channel, wait_s: float, now_s: float) -> None:
     channel.catch_up.set_pacing_state(PacingState(int(1000 * wait_s)))
 
 
-def _encode_next_frame(node: NodeState, stream: _Stream, frame: WaitingFrame, watermark: int) -> bytes:
+def _encode_next_frame(node: NodeState, stream: _Stream, frame: WaitingFrame, watermark: int) -> Buffer:
     channel, sequence = stream.channel, stream.channel.buffer.last_sequence + 1
     if sequence > stream.next_sequence:  # The previous frame may be of an origin with another clock.
         clock_notices.record_offsets(node, channel, {sequence: 0})
     stream.next_sequence, ingest_time_us = sequence + 1, round(1e6 * frame.arrival_time_s)
-    fields = channel.index, watermark, frame.flags, sequence, frame.origin_time_us
-    return encode_frame(*fields, frame.payload, ingest_time_us)
+    header = encode_frame_header(
+        channel.index, watermark, frame.flags, sequence, frame.origin_time_us, len(frame.payload), ingest_time_us
+    )
+    return node.environment.join_frame(header, frame.payload)
 
 
 def _send_fragment(node: NodeState, stream: _Stream, frame: WaitingFrame, size: int) -> None:
