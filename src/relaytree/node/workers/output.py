@@ -30,7 +30,8 @@ _MAX_UNBATCHED_REQUEST_COUNT = 32  # If more wait, batching frees time for them.
 _BATCHING_MARGIN_S = 0.08
 _FRAME_JITTER_S = 0.004
 _SLICE_DURATION_S = 0.002
-_MAX_DIRECT_DELAY_S = 3 * _SLICE_DURATION_S
+# Of the writes of one batch that need no queue. Frames that are older are queued, so that they accumulate.
+_MAX_DIRECT_DURATION_S, _MAX_DIRECT_DELAY_S = 3 * _SLICE_DURATION_S, 10 * _SLICE_DURATION_S
 _MAX_WAITING_START_COUNT = 2  # With more, no request is read: the live frames of admitted viewers wait behind them.
 _LIVE_TO_BACKGROUND_RATIO = 7  # Of the time, while live output is due.
 _MAX_PAUSE_S = GAP_TIMEOUT_S
@@ -78,8 +79,9 @@ class OutputScheduler:
         An idle worker writes a frame that no other stream shares at once, without a copy.
         """
         now_s, get_time_s, fields = self._observe_time(), time.monotonic, iter(records)
-        is_idle = not (self._batching_s or self._due_groups) and batch.time_s >= self._stale_time_s
-        end_time_s, wall_offset_s = batch.time_s + _MAX_DIRECT_DELAY_S if is_idle else 0.0, time.time() - now_s
+        is_idle, wall_offset_s = not self._due_groups and batch.time_s >= self._stale_time_s, time.time() - now_s
+        end_time_s = min(now_s + _MAX_DIRECT_DURATION_S, batch.time_s + _MAX_DIRECT_DELAY_S) if is_idle else 0.0
+        batching_s = self._batching_s
         for group_id, offset, size in zip(fields, fields, fields, strict=True):
             if group_id not in groups:
                 continue
@@ -92,7 +94,13 @@ class OutputScheduler:
                 data = record[stream_format.record_offset :] if stream_format.record_offset else record
                 if not (size := len(data)):  # An empty HTTP chunk would end the response.
                     continue
-                if stream is None or stream.is_blocked or stream.chunks or (now_s := get_time_s()) > end_time_s:
+                if (
+                    stream is None
+                    or stream.is_blocked
+                    or stream.chunks
+                    or batching_s >= stream_format.frame_interval_s
+                    or (now_s := get_time_s()) > end_time_s
+                ):
                     self._add_chunk(group, Chunk(data.tobytes(), batch.time_s, origin_time_us / 1e6), batch.send_time_s)
                     continue
                 stream.send_body(data, stream_format.is_chunked)
