@@ -110,6 +110,10 @@ class InputState(Enum):
     CLOSED = auto()
 
 
+# Each read compares states several times, and an attribute of an enumeration takes a function call.
+_UNAUTHENTICATED, _SUSPENDED, _AUTHENTICATED, _DISCARDED, _CLOSED = InputState
+
+
 class LimitedConnection(asyncio.BufferedProtocol):
     """Passes input to `protocol`, which holds `base_size_bytes` even without any."""
 
@@ -117,7 +121,7 @@ class LimitedConnection(asyncio.BufferedProtocol):
         self._budgets, self._base_size_bytes = budgets, base_size_bytes
         self._protocol: Any = protocol
         self._is_buffered = hasattr(protocol, "get_buffer")
-        self._state, self._cpu_budget = InputState.UNAUTHENTICATED, budgets.new_connections
+        self._state, self._cpu_budget = _UNAUTHENTICATED, budgets.new_connections
         self._request_duration_s = CONNECTION_DURATION_S  # The CPU time since the previous answer.
         self._unparsed_data = b""  # While there is any, the transport is paused.
         self._is_paused_by_protocol = self._is_paused = self._is_refunded = False
@@ -135,7 +139,7 @@ class LimitedConnection(asyncio.BufferedProtocol):
 
     def get_buffer(self, _size_hint: int) -> memoryview:
         buffer = self._budgets.read_buffer
-        has_large_reads = self._state is InputState.AUTHENTICATED and not self._is_expensive
+        has_large_reads = self._state is _AUTHENTICATED and not self._is_expensive
         return buffer if has_large_reads else buffer[:_UNAUTHENTICATED_READ_BYTES]
 
     def buffer_updated(self, size_bytes: int) -> None:
@@ -143,7 +147,7 @@ class LimitedConnection(asyncio.BufferedProtocol):
 
     def data_received(self, data: bytes) -> None:
         self._unparsed_data += data
-        if self._state is not InputState.AUTHENTICATED:
+        if self._state is not _AUTHENTICATED:
             self._add_memory(_MEMORY_BYTES_PER_INPUT_BYTE * len(data))
         self._schedule_parsing()
 
@@ -157,9 +161,9 @@ class LimitedConnection(asyncio.BufferedProtocol):
         self._protocol.resume_writing()
 
     def set_state(self, state: InputState) -> None:
-        if self._state in (state, InputState.DISCARDED, InputState.CLOSED):
+        if self._state in (state, _DISCARDED, _CLOSED):
             return
-        if state is InputState.AUTHENTICATED:
+        if state is _AUTHENTICATED:
             self.refund_request()
             self._budgets.release_memory(self)
             self._set_cpu_budget(CpuBudget(_AUTHENTICATED_SHARE))
@@ -177,11 +181,11 @@ class LimitedConnection(asyncio.BufferedProtocol):
         self._set_cpu_budget(self._budgets.new_connections if self._is_refunded else self._budgets.other_connections)
         self._request_duration_s, self._is_refunded = 0.0, False
         self._add_memory(self._base_size_bytes + _MEMORY_BYTES_PER_INPUT_BYTE * len(self._unparsed_data))
-        self.set_state(InputState.DISCARDED if has_unread_body else InputState.UNAUTHENTICATED)
+        self.set_state(_DISCARDED if has_unread_body else _UNAUTHENTICATED)
 
     def remove_limits(self) -> None:
         """Connect the transport directly to the protocol, for a member of the cluster."""
-        self.set_state(InputState.AUTHENTICATED)
+        self.set_state(_AUTHENTICATED)
         if not self.transport.is_closing():
             self.transport.set_protocol(self._protocol)
             self._protocol = None
@@ -203,11 +207,11 @@ class LimitedConnection(asyncio.BufferedProtocol):
         self.transport.abort()
 
     def _add_memory(self, size_bytes: int) -> None:
-        if size_bytes and self._state not in (InputState.DISCARDED, InputState.CLOSED):
+        if size_bytes and self._state not in (_DISCARDED, _CLOSED):
             self._budgets.add_memory(self, size_bytes)
 
     def _leave_budgets(self) -> None:
-        self._state, self._unparsed_data = InputState.CLOSED, b""
+        self._state, self._unparsed_data = _CLOSED, b""
         self._budgets.release_memory(self)
         self._cpu_budget.remove_waiter(self._parse_data)
 
@@ -218,7 +222,7 @@ class LimitedConnection(asyncio.BufferedProtocol):
             asyncio.get_running_loop().call_soon(self._schedule_parsing)
 
     def _schedule_parsing(self) -> None:
-        if self._unparsed_data and self._state not in (InputState.SUSPENDED, InputState.CLOSED):
+        if self._unparsed_data and self._state not in (_SUSPENDED, _CLOSED):
             if self._cpu_budget.is_available():
                 self._parse_data()
                 return
@@ -228,7 +232,7 @@ class LimitedConnection(asyncio.BufferedProtocol):
     def _parse_data(self) -> None:
         data, self._unparsed_data, start_time_s = self._unparsed_data, b"", time.thread_time()
         try:
-            if self._state is InputState.DISCARDED:
+            if self._state is _DISCARDED:
                 pass
             elif self._is_buffered:
                 self._protocol.get_buffer(len(data))[: len(data)] = data
@@ -239,7 +243,7 @@ class LimitedConnection(asyncio.BufferedProtocol):
             _logger.warning("protocol_failed", error=type(error).__name__)  # Its text may quote a token.
             self.abort()
         duration_s = min(time.thread_time() - start_time_s, _MAX_READ_DURATION_S) + _READ_DURATION_S
-        if self._state is not InputState.AUTHENTICATED:
+        if self._state is not _AUTHENTICATED:
             self.record_work(duration_s)
         elif (excess_duration_s := duration_s - _AUTHENTICATED_BYTE_DURATION_S * len(data)) > 0:
             self._cpu_budget.record_work(excess_duration_s)
@@ -250,7 +254,7 @@ class LimitedConnection(asyncio.BufferedProtocol):
 
     def _update_reading(self) -> None:
         is_paused = self._is_paused_by_protocol or bool(self._unparsed_data)
-        if is_paused != self._is_paused and self._state is not InputState.CLOSED and not self.transport.is_closing():
+        if is_paused != self._is_paused and self._state is not _CLOSED and not self.transport.is_closing():
             self._is_paused = is_paused
             (self.transport.pause_reading if is_paused else self.transport.resume_reading)()
 

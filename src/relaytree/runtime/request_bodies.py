@@ -56,6 +56,9 @@ class _ReportingParser:
         self.feeder: _BodyFeeder | None = None
         self._is_connection_lost = False
         self._headers_size_bytes = 0  # Of the incomplete request.
+        for name in dir(parser):  # `__getattr__` would slow every access to an attribute.
+            if not name.startswith("_") and not hasattr(self, name):
+                setattr(self, name, getattr(parser, name))
 
     def pause_reading(self) -> None:
         if not self._is_connection_lost:
@@ -67,9 +70,6 @@ class _ReportingParser:
         with contextlib.suppress(HttpProcessingError):
             for _ in range(2):  # A pause that is still pending ends the first call.
                 self.feed_data(b"")
-
-    def __getattr__(self, name: str) -> Any:
-        return getattr(self._parser, name)
 
     def feed_data(self, data: bytes) -> Any:
         if self.feeder is not None:

@@ -81,7 +81,7 @@ class TransportStreamSegmenter:
             if self._table_deadline_s == math.inf:
                 self._table_deadline_s = now_s + START_TIMEOUT_S
             self._parse_packets(self._unclassified_packets + packets, now_s, can_wait=True)
-            if self._reference is not None:
+            if self._reference is not None and not self._reference.detector.has_had_parameters:
                 self._reference.detector.check_parameters(self._reference.pid, now_s)
         return self._segments
 

@@ -123,7 +123,7 @@ class KeyframeDetector:
     def __init__(self, codec: int) -> None:
         self._syntax = _SYNTAX_BY_CODEC.get(codec)
         self._parameter_sets = ParameterSets(self._syntax.parameter_sets if self._syntax else [])
-        self._has_had_parameters = False
+        self.has_had_parameters = False
         self._undecodable_time_s = math.inf  # Of the first keyframe without any parameters before it.
         self._keyframe_time_s = -math.inf
         self._is_in_keyframe = self._is_announced = False
@@ -174,8 +174,8 @@ class KeyframeDetector:
         else:
             is_keyframe = has_parameters or (has_indicator and not self._is_indicator_constant)
         self._had_indicator, self._is_in_keyframe, self._is_announced = has_indicator, is_keyframe, False
-        self._has_had_parameters |= has_parameters
-        if not self._has_had_parameters and (is_refresh or syntax.recovery.search(headers)):
+        self.has_had_parameters |= has_parameters
+        if not self.has_had_parameters and (is_refresh or syntax.recovery.search(headers)):
             self._undecodable_time_s = min(self._undecodable_time_s, now_s)
             return False
         if is_keyframe:
@@ -187,7 +187,7 @@ class KeyframeDetector:
 
     def check_parameters(self, pid: int, now_s: float) -> None:
         """Raise `InputError` if no player could ever decode the video."""
-        if not self._has_had_parameters and now_s > self._undecodable_time_s + MAX_KEYFRAME_INTERVAL_S:
+        if not self.has_had_parameters and now_s > self._undecodable_time_s + MAX_KEYFRAME_INTERVAL_S:
             raise InputError(
                 f"the video of PID {pid} has had keyframes for {MAX_KEYFRAME_INTERVAL_S:g} s, but no SPS or sequence "
                 "header; expected one with the first keyframe"

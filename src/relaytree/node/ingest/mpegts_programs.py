@@ -16,7 +16,7 @@ _MIN_OUTAGE_S = SILENCE_TIMEOUT_S / 2  # Without a PES packet of any stream.
 
 _PAT_PID = 0
 _PAT_TABLE_ID, _PMT_TABLE_ID = 0, 2
-_VIDEO, _UNKNOWN = StreamKind.VIDEO, StreamKind.UNKNOWN  # An attribute of an enumeration takes a function call.
+_UNKNOWN = StreamKind.UNKNOWN  # An attribute of an enumeration takes a function call.
 
 
 @dataclass(eq=False, slots=True)
@@ -28,10 +28,13 @@ class Stream:
     program_number: bytes
     detector: KeyframeDetector
     expiry_s: float  # When the stream counts as absent.
+    is_video: bool = False
 
-    @property
-    def is_video(self) -> bool:
-        return self.kind is _VIDEO
+    def set_kind(self, kind: StreamKind) -> None:
+        self.kind, self.is_video = kind, kind is StreamKind.VIDEO
+
+    def __post_init__(self) -> None:
+        self.set_kind(self.kind)
 
 
 class ProgramMap:
@@ -63,7 +66,7 @@ class ProgramMap:
                 listed_stream.expiry_s += outage_s
         self._input_time_s, stream.expiry_s = now_s, now_s + SILENCE_TIMEOUT_S
         if stream.kind is _UNKNOWN and (kind := identify_pes_packet(get_payload(packet))) != stream.kind:
-            stream.kind = kind
+            stream.set_kind(kind)
             self._sort_streams()
 
     def select_reference_stream(self, now_s: float) -> Stream | None:

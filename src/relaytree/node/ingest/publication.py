@@ -91,6 +91,9 @@ class BodyParser(ABC, Generic[_Frame]):
         if not (frames := self._parse_chunk(chunk)):
             return True
         self._publication.count_records(len(frames))
+        if len(frames) == 1:
+            self._publish_frame(frames[0])
+            return True
         self._frames = frames
         return self.publish_frames()
 

@@ -7,7 +7,8 @@ the bucket has refilled, because the next keyframe would wait otherwise.
 
 import math
 from collections import deque
-from dataclasses import dataclass
+
+import msgspec
 
 from relaytree.model.rate_requests import TARGET_DURATIONS_S, Purpose
 from relaytree.model.sizing import KBIT_PER_BYTE, RATE_MARGIN, Descriptor, compute_envelope
@@ -52,8 +53,7 @@ def update_request_kbps(requested_kbps: int, backlog_bytes: int, descriptor: Des
     return requested_kbps if is_adequate else math.ceil(rate_kbps)
 
 
-@dataclass(slots=True, eq=False)
-class WaitingFrame:
+class WaitingFrame(msgspec.Struct, eq=False):
     payload: Buffer
     flags: int
     source: FrameSource
