@@ -370,6 +370,7 @@ class SparePoll:
     is_speculative: bool = False  # See `KeepaliveKind.STALL`.
     spare_kbps: int = 0  # Of the widest path from the node to a viewer.
     min_spare_kbps: int = 0  # Of the narrowest one, without the tokens in its buckets.
+    is_link_lagging: bool = False  # One of the node's own links had no spare rate for that reason.
 
 
 @dataclass(slots=True)

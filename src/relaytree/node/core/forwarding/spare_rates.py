@@ -63,6 +63,10 @@ def expire_polls(node: NodeState, now_s: float) -> None:
         for downstream in channel.get_granted_downstreams():
             paced_subscriptions.update_link_poll(node, downstream)
         _report_spare_rate(node, channel, None)
+    for channel, poll in node.spare_polls.items():
+        # A link whose socket has taken its backlog would otherwise be idle until the next poll.
+        if poll.is_link_lagging:
+            node.due_spare_polls[channel] = None
 
 
 def answer_polls(node: NodeState, now_s: float) -> None:
@@ -74,11 +78,12 @@ def answer_polls(node: NodeState, now_s: float) -> None:
         # A child that does not answer in time has failed, and must not delay the viewers of the others.
         unreported_kbps = 0 if now_s < poll.start_s + PARENT_TIMEOUT_S else MAX_RATE_KBPS
         paths_kbps = [MAX_RATE_KBPS] if channel.viewers.count else []
-        poll.min_spare_kbps = MAX_RATE_KBPS
+        poll.min_spare_kbps, poll.is_link_lagging = MAX_RATE_KBPS, False
         for downstream in channel.get_granted_downstreams():
             if (link := downstream.link) not in links_kbps:
                 links_kbps[link] = _compute_link_spare_kbps(link, now_s)
                 request_catch_up_rate(node, link, now_s)
+            poll.is_link_lagging |= link.is_lagging(now_s)
             channel_count = len(link.catch_up_rates_kbps if poll.requested_kbps else link.polled_channels)
             child_kbps = unreported_kbps if downstream.spare_kbps is None else downstream.spare_kbps
             link_kbps = int(links_kbps[link] / max(channel_count, 1))
