@@ -15,4 +15,25 @@ Closing MPEG-TS segments from a timer, instead of a timeout around each read, we
 in single runs.
 
 The rest has no single cause. `perf` shows about 60% in the interpreter, 10% in `malloc`, 6% in copies and 7 to 14% in
-the kernel. Reading bodies without aiohttp's stream, into the receive arena, would be the next step; it was not tried.
+the kernel.
+
+## Callbacks, a compiled scan and the arena
+
+Curlew's busiest origin has 7,545 pictures a second, and needed about 1.5 cores. I expected the scan of the packets to be most of that. But records took
+114 µs where MPEG-TS took 193, and no line had over 10% of the profile. A picture passed through about 100 functions and was copied seven times.
+
+| change | measure | before | after |
+| --- | --- | ---: | ---: |
+| Keep a segment as slices, skip repeated table packets, and search once for parameter sets | the segmenter, µs per picture | 60 to 83 | 32 to 41 |
+| Find the packets that need a decision with a kernel. The regular expression took 11.7 µs. | the same | 50 to 62 | 10 to 15 |
+| Compile the stream meter | µs per picture | 3.3 to 4.3 | 0.6 to 0.8 |
+| Push chunks from a callback, and share one timer for all segments | not measured alone | | |
+| Keep frames in the receive arena, so that the heap's free memory stays in the cache | share of libc in the profile (single runs of different loads) | 17% | 8% |
+
+The old and the new segmenter gave identical segments for 1,500 random streams: nine ffmpeg encodings, joined, cut, mutated and split at random, with random
+timeouts. That comparison found one difference, in the PCR of a segment that overflows. The two meters gave the same descriptors for 400 random streams.
+
+`mpegts_scanner.find_next_event` visits every packet header once and keeps no state. Counters for continuity and PCR errors belong in its loop. A
+transport other than HTTP only has to call `BodyParser.receive_chunk`.
+
+Threads would not take ingest off the forwarding loop, because three quarters of the remaining time are in the interpreter.
