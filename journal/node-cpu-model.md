@@ -27,3 +27,16 @@ The 0.7% is the price of 2 to 3 ms more per hop. The model is linear and so too 
 children's viewers measured a p99 of 59 to 162 ms from the publisher. The hop margin covers only part of that.
 
 Batching in the viewer workers is not reserved, because it takes only the delay that a frame has left.
+
+## The compiled path
+
+[The compiled path](compiled-forwarding.md) changed three costs of the event loop's thread. They are fitted to single runs on a busy machine.
+
+| cost | before | after | evidence |
+| --- | --- | --- | --- |
+| a received frame, with its viewers | 25 µs | 18 µs | `gateway-viewers` took 0.64 core for 21,500 frames a second and 6.2 Gbit/s; the model gives 0.64 |
+| a Gbit/s of output | 0.05 core | 0.04 core | the same run |
+| a Gbit/s of TLS | 0.08 core in each of two link workers | 0.035 core | decryption, which no helper shares |
+
+TLS no longer has a limit of its own. It is one more cost of the same thread, so an idle relay prefers up to 14.7 Gbit/s with TLS instead of 10.
+Like the link workers' limit, that assumes further CPUs: one core alone encrypts and sends about 10 Gbit/s.

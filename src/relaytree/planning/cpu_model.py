@@ -13,14 +13,15 @@ IDLE_SCHEDULING_DELAY_MS = 8.0
 RECEIVE_DELAY_MS = 2.0
 _DELAY_MS_PER_CORE = 7.0  # Of the relay process.
 _DELAY_MS_PER_CHILD = 0.015
-_CORES_PER_OUTPUT_GBPS = 0.05
+_CORES_PER_OUTPUT_GBPS = 0.04
 # This includes the frame's delivery to the viewer workers, whose cost does not depend on the number of viewers.
-_CORES_PER_RECEIVED_FPS = 25e-6
+_CORES_PER_RECEIVED_FPS = 18e-6
 _CORES_PER_PUBLISHED_FPS = 100e-6
 # A relay gets more only if no other edge of its site can take it. This counts output as reserved, not as sent.
 _PREFERRED_RELAY_CORES = 1.1
-_TLS_CORES_PER_GBPS = 0.08  # Of input and output, in each of two link workers.
-_PREFERRED_TLS_CORES = 0.8
+# Of input and output, in the event loop's thread. It decrypts alone, and shares the encryption with its helpers.
+_TLS_CORES_PER_GBPS = 0.035
+_MIN_PREFERRED_OUTPUT_KBPS = 2e6
 
 Floats = NDArray[np.float64]
 
@@ -42,8 +43,7 @@ def compute_scheduling_delays_ms(
 
 
 def compute_preferred_outputs_kbps(input_cores: Floats, input_kbps: NDArray[Any], has_data_tls: bool) -> Floats:
-    outputs_kbps: Floats = 1e6 * (_PREFERRED_RELAY_CORES - input_cores) / _CORES_PER_OUTPUT_GBPS
-    if has_data_tls:
-        tls_kbps = 1e6 * _PREFERRED_TLS_CORES / _TLS_CORES_PER_GBPS
-        outputs_kbps = np.minimum(outputs_kbps, np.maximum(tls_kbps - input_kbps, tls_kbps / 5))
-    return outputs_kbps
+    tls_cores_per_gbps = _TLS_CORES_PER_GBPS * has_data_tls
+    free_cores = _PREFERRED_RELAY_CORES - input_cores - tls_cores_per_gbps * input_kbps / 1e6
+    outputs_kbps: Floats = 1e6 * free_cores / (_CORES_PER_OUTPUT_GBPS + tls_cores_per_gbps)
+    return np.maximum(outputs_kbps, _MIN_PREFERRED_OUTPUT_KBPS)

@@ -7,5 +7,5 @@ from relaytree.node.workers.messages import CommandBatch
 from relaytree.node.workers.worker import Worker
 
 if __name__ == "__main__":
-    os.nice(5)  # A burst of handshakes must not keep the relay process and the link workers from their CPUs.
+    os.nice(5)  # A burst of handshakes must not keep the relay process's threads from their CPUs.
     run_child(CommandBatch, lambda *arguments: Worker(*arguments).apply_commands)
