@@ -46,6 +46,7 @@ LAST_SEQUENCE = 1 << 26  # As in load_generator.c, whose watermarks exceed those
 EPOCH_INTERVAL_S = 1.0
 HOP_DELAY_MS = 50.0
 KEEPALIVE_INTERVAL_S = 0.1
+VIEWER_BATCH_SIZE = 10  # More requests at once would delay the parents' keepalives.
 TCP_INFO_BYTES_RECEIVED = struct.Struct("=128xQ")
 
 
@@ -83,16 +84,15 @@ class NodeEnvironment:
         parents = await asyncio.gather(*map(self._accept_parent_link, range(FIRST_PARENT, self._first_child)))
         children = await asyncio.gather(*map(self._open_child_link, range(self._first_child, len(self._listeners))))
         run.idle_rss_mib = run.get_rss_mib()
-        viewers = [await run.connect(self._http_port) for _ in range(profile.viewer_count)]
         run.send_probe, self._http_context = self._send_probe, tls.create_http_client_context(run.directory)
         run.publishers = [parents[profile.get_parent(channel)] for channel in range(profile.channel_count)]
         is_loaded = asyncio.Event()
         for connection in parents:
             self._start_task(self._serve_parent_link(connection, is_loaded))
-        run.subscribers = await asyncio.gather(
-            *map(self._subscribe_child, children, profile.children),
-            *map(self._request_frames, viewers, itertools.count()),
-        )
+        run.subscribers = await asyncio.gather(*map(self._subscribe_child, children, profile.children))
+        channels = range(profile.viewer_count)
+        for start in channels[::VIEWER_BATCH_SIZE]:
+            run.subscribers += await asyncio.gather(*map(self._add_viewer, channels[start : start + VIEWER_BATCH_SIZE]))
         is_loaded.set()
 
     def _start_task(self, coroutine: Coroutine[Any, Any, None]) -> None:
@@ -205,6 +205,14 @@ class NodeEnvironment:
             missing_count -= isinstance(message, wire.Grant)
         return Subscriber(connection, Protocol.LINK, channels)
 
+    async def _add_viewer(self, channel: int) -> Subscriber:
+        while True:
+            try:
+                return await self._request_frames(await self._run.connect(self._http_port), channel)
+            except ConnectionRefusedError as error:
+                print(f"Retrying a viewer after {error}")
+                await asyncio.sleep(1)
+
     async def _request_frames(self, connection: Connection, channel: int) -> Subscriber:
         await self._run.start_tls(connection, self._http_context)
         token = config.load_tokens(self._run.directory).view
@@ -212,7 +220,7 @@ class NodeEnvironment:
         await connection.write_all(f"{request}\r\n\r\n".encode())
         headers = await connection.read_until(b"\r\n\r\n")
         if not headers.startswith(b"HTTP/1.1 200"):
-            raise ConnectionRefusedError(headers.decode())
+            raise ConnectionRefusedError(await connection.read_until(b"}"))
         return Subscriber(connection, Protocol.HTTP, [channel])
 
 
