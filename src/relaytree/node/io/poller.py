@@ -30,6 +30,8 @@ from relaytree.runtime.limits import count_available_cpus
 # This many polls may follow each other without a tick between them.
 POLL_BURST_COUNT = 4
 TIMER_RESOLUTION_S = 0.001
+# Between two polls without a pause, the event loop gets enough iterations to accept a probe and to answer it.
+_YIELDED_ITERATION_COUNT = 8
 # An origin sleeps through a tick after one with this many published frames.
 MIN_BATCHED_FRAME_COUNT = 4
 
@@ -60,6 +62,7 @@ class Poller:
         self._ticks = TickController()
         self._cpu_time_s: float | None = None  # At the end of the previous poll, unless the core was settled.
         self._request_count = 0  # Calls of `schedule_poll` since the previous poll.
+        self._yield_count = 0
         self._is_watching = False
         self._is_closed = False
         self._set_watching(True)
@@ -99,6 +102,10 @@ class Poller:
         self.writer.close()
 
     def _handle_timer(self) -> None:
+        if self._yield_count:
+            self._yield_count -= 1
+            self._timer = self._loop.call_soon(self._handle_timer)
+            return
         self._timer, self._timer_time_s = None, math.inf
         self._poll_connections()
 
@@ -115,10 +122,15 @@ class Poller:
             max_tick_s = self._ticks.relay_tick_s if core.state.active_outgoing_links else self._ticks.leaf_tick_s
         else:
             tick_s = max_tick_s = self._compute_tick_s(now_s)
+        duration_s, has_unread_input = time.monotonic() - now_s, has_events and self._reader.has_unread_input
+        self._reader.adjust_poll_size(duration_s)
+        if has_unread_input:
+            tick_s = max_tick_s = 0.0
+        self._yield_count = _YIELDED_ITERATION_COUNT if duration_s > max_tick_s else 0
         is_ticking, request_count, self._request_count = False, self._request_count, 0
         if has_events or request_count:
             self._next_poll_time_s = max(self._next_poll_time_s, now_s - POLL_BURST_COUNT * max_tick_s) + max_tick_s
-            is_ticking = self._next_poll_time_s > now_s or not self._is_watching
+            is_ticking = self._next_poll_time_s > now_s or not self._is_watching or has_unread_input
         if is_ticking == self._is_watching:
             self._set_watching(not is_ticking)
         if is_ticking:
