@@ -17,7 +17,7 @@ from relaytree.model.sizing import Descriptor
 from relaytree.model.topology import Channel, Node
 from relaytree.node.control.peers import PeerService
 from relaytree.node.core.wire import encode_frame
-from relaytree.node.interface import RECORD_OFFSET, ChannelListener, NodeCounters, NodeStatus
+from relaytree.node.interface import RECORD_OFFSET, ChannelListener, HistoryOutline, NodeCounters, NodeStatus
 from relaytree.node.origin_clocks import OriginClocks
 from relaytree.node.requests import get_unready_reason
 from relaytree.node.server import NodeApi
@@ -167,9 +167,9 @@ class FakeDataPlane:
                 self.parent_frames[first_sequence]
             )
 
-    def request_history(self, channel: int, end_sequence: int, handle_frames) -> None:
+    def request_history(self, channel: int, end_sequence: int, listener) -> None:
         self.history_requests.append(end_sequence)
-        asyncio.get_running_loop().call_soon(handle_frames, [])
+        asyncio.get_running_loop().call_soon(listener.add_outline, HistoryOutline([], 0))
 
     def get_overload(self, channel: int | None = None) -> Refusal | None:
         return self.overload

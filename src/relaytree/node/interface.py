@@ -7,7 +7,7 @@ No callback runs inside `watch_channel`, `unwatch_channel` or `request_replay`, 
 import math
 from array import array
 from collections.abc import Callable, Mapping, Sequence
-from typing import Protocol
+from typing import NamedTuple, Protocol
 
 import msgspec
 
@@ -64,6 +64,21 @@ class ChannelListener(Protocol):
 
     def handle_end(self, refusal: Refusal) -> None:
         """An overload has removed the channel, so every stream ends now. `handle_grant` precedes any further frame."""
+
+
+class HistoryOutline(NamedTuple):
+    """Consecutive frames of whole HLS segments. The first `reduced_count` have their stamps, but not their media."""
+
+    frames: list[Buffer]
+    reduced_count: int
+
+
+class HistoryListener(Protocol):
+    def add_outline(self, outline: HistoryOutline) -> None:
+        """It has no frames if the origin has none."""
+
+    def add_older_frames(self, frames: list[Buffer]) -> None:
+        """Follows `add_outline` with its reduced frames in full, unless the transfer fails."""
 
 
 class ViewerLoad(Protocol):
@@ -233,11 +248,8 @@ class DataPlane(Protocol):
         Frames that a failure interrupts are fetched without this call.
         """
 
-    def request_history(self, channel: int, end_sequence: int, handle_frames: Callable[[list[Buffer]], None]) -> None:
-        """Fetch the frames of the HLS segments before frame `end_sequence` of a watched channel, at low priority.
-
-        `handle_frames` is called at most once. The frames are consecutive, and are none if the origin has none.
-        """
+    def request_history(self, channel: int, end_sequence: int, listener: HistoryListener) -> None:
+        """Fetch the frames of the HLS segments before frame `end_sequence` of a watched channel, at low priority."""
 
     def get_overload(self, channel: int | None = None) -> Refusal | None:
         """Return why no stream of the watched `channel` may start now. Without one: why the node is overloaded."""

@@ -31,7 +31,7 @@ from relaytree.node.core.subscriptions.downstream import DownstreamManager
 from relaytree.node.core.subscriptions.end_marks import has_end_mark
 from relaytree.node.core.subscriptions.upstream import UpstreamManager
 from relaytree.node.core.wire import PathState
-from relaytree.node.interface import Buffer, ChannelListener, FrameFilter, FrameSource, NodeStatus
+from relaytree.node.interface import Buffer, ChannelListener, FrameFilter, FrameSource, HistoryListener, NodeStatus
 from relaytree.node.origin_clocks import OriginClocks
 from relaytree.node.timing import (
     ADMISSION_TIMEOUT_S,
@@ -228,8 +228,8 @@ class ForwardingCore:
         missing_frames.require_frames(state, frame_range, now_s)
         self._schedule_update(state)
 
-    def request_history(self, channel: int, end_sequence: int, handle_frames: Callable[[list[Buffer]], None]) -> None:
-        histories.request_history(self.state, self.state.channels[channel], end_sequence, handle_frames)
+    def request_history(self, channel: int, end_sequence: int, listener: HistoryListener) -> None:
+        histories.request_history(self.state, self.state.channels[channel], end_sequence, listener)
         self.state.environment.schedule_processing()
 
     def get_overload(self, channel: int | None = None) -> Refusal | None:

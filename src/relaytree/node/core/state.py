@@ -340,6 +340,7 @@ class Downstream:
     # Of the requested frames, by sequence number: those that are queued or sent, and those that the node lacks too.
     queued_frames: dict[int, QueuedFrame] = field(default_factory=dict)
     awaited_frames: dict[int, FrameRange] = field(default_factory=dict)
+    history_blocks: dict[int, list[QueuedFrame]] = field(default_factory=dict)  # Queued or sent, by `end_sequence`.
 
     @property
     def admission_state(self) -> AdmissionState:
@@ -474,7 +475,7 @@ class Channel:
     forwarded_fragment: tuple[PartialFrame, bytes] | None = None  # The latest of an incomplete live frame.
     missing_ranges: list[FrameRange] = field(default_factory=list)  # What viewers here or below wait for.
     history: SegmentHistory | None = None  # At an origin, since the first stamped frame of its publisher.
-    history_transfers: list[HistoryTransfer] = field(default_factory=list)
+    history_transfers: dict[int, HistoryTransfer] = field(default_factory=dict)  # By `end_sequence`.
     stale_times_us: range = range(0)  # The ingest times of the frames that count as stale until `stale_end_s`.
     stale_end_s: float = 0.0
     clocks: OriginClocks = field(default_factory=OriginClocks)

@@ -44,12 +44,25 @@ class _Timeline:
     epoch: int  # In which this origin started its counters.
     start_time_us: int  # The date and the timestamp of position 0.
     start_timestamp_s: float
+    # The latest keyframe at which a rendition has begun no segment, and that rendition's channel.
+    skipped_keyframe: tuple[float, int] = (-math.inf, 0)
     boundaries: deque[_Boundary] = field(default_factory=lambda: deque(maxlen=_BOUNDARY_COUNT))
 
     def find_position_s(self, timestamp_s: float) -> float:
         """Return the position of `timestamp_s` that is nearest to the newest boundary. Timestamps wrap."""
         newest_s = self.boundaries[-1].position_s
         return newest_s + math.remainder(timestamp_s - self.start_timestamp_s - newest_s, _TIMESTAMP_PERIOD_S)
+
+    def extend_boundaries(self, position_s: float, is_keyframe: bool, target_duration_s: float) -> None:
+        """If a rendition joins ahead of the others, record a boundary there, and those that they will need first."""
+        newest = self.boundaries[-1]
+        if position_s <= max(newest.position_s, self.skipped_keyframe[0]) + _ALIGNMENT_TOLERANCE_S:
+            return
+        lead_s = position_s - newest.position_s
+        count = math.ceil(lead_s / (target_duration_s + _MAX_EXCESS_S))
+        for number in range(1, count + 1):
+            boundary_s = newest.position_s + lead_s * number / count
+            self.boundaries.append(_Boundary(newest.segment_index + number, boundary_s, is_keyframe))
 
 
 class Program:
@@ -130,6 +143,7 @@ class SegmentNumbering:
         self._program = program = self._programs.setdefault(definition.program or definition.name, Program())
         self._publisher, self._step_s, self._max_step_s = publisher, 0.0, _MAX_FIRST_STEP_S
         self._keyframe_intervals_s.clear()
+        self._keyframe_intervals_s.append(definition.keyframe_interval_s)
         timeline = program.timeline
         if timeline is not None and timeline.epoch < plan.get_assignment(self._channel).epoch:
             timeline = None  # Another origin may have numbered the channel since then.
@@ -138,6 +152,7 @@ class SegmentNumbering:
             self._target_duration_s = min(max(declared_s, _MIN_TARGET_DURATION_S), _MAX_TARGET_DURATION_S)
         if timeline is not None and self._can_join(timeline, time_us):
             self._position_s = timeline.find_position_s(self._timestamp_s)
+            timeline.extend_boundaries(self._position_s, is_keyframe, self._target_duration_s)
         else:
             if timeline is None:
                 index = max((time_us - _COUNTER_START_US) // _COUNTER_INTERVAL_US, program.last_segment_index + 1)
@@ -173,7 +188,7 @@ class SegmentNumbering:
     def _get_max_duration_s(self) -> float:
         """If keyframes are too rare anyway, equal segments make each of them begin one."""
         max_duration_s = self._target_duration_s + _MAX_EXCESS_S
-        is_gop_too_long = min(self._keyframe_intervals_s, default=0.0) > max_duration_s or not self._is_independent
+        is_gop_too_long = self._keyframe_intervals_s[-1] > max_duration_s or not self._is_independent
         return self._target_duration_s + _ROUNDING_TOLERANCE_S if is_gop_too_long else max_duration_s
 
     def _is_segment_due(self, is_keyframe: bool) -> bool:
@@ -186,13 +201,23 @@ class SegmentNumbering:
             if is_keyframe:
                 return self._position_s >= boundary.position_s - _ALIGNMENT_TOLERANCE_S
             return not boundary.is_keyframe and self._position_s >= boundary.position_s - _ROUNDING_TOLERANCE_S
+        return is_keyframe and self._decide_keyframe()
+
+    def _decide_keyframe(self) -> bool:
+        """Return whether it begins a segment. The first rendition to reach it decides, and records a refusal."""
         assert self._timeline is not None
+        skipped_position_s, skipping_channel = self._timeline.skipped_keyframe
+        if skipping_channel != self._channel and self._position_s <= skipped_position_s + _ALIGNMENT_TOLERANCE_S:
+            return False
         duration_s = self._position_s - self._timeline.boundaries[-1].position_s  # It may have joined after that.
-        return is_keyframe and (
+        is_due = (
             not self._is_independent
             or duration_s >= self._target_duration_s - _ROUNDING_TOLERANCE_S
             or duration_s + max(self._keyframe_intervals_s) > self._get_max_duration_s()
         )
+        if not is_due:
+            self._timeline.skipped_keyframe = self._position_s, self._channel
+        return is_due
 
     def _start_segment(self, is_keyframe: bool, is_discontinuity: bool, time_us: int, total_bytes: int) -> bytes:
         assert self._timeline is not None

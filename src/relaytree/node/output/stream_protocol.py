@@ -57,6 +57,7 @@ class StreamRequest:
     is_chunked: bool
     is_persistent: bool = False  # The connection stays open after a refusal or a redirect.
     is_head: bool = False
+    byte_range: str = ""  # The header.
     starts_at_keyframe: bool = False  # For an HLS session whose channel has no segments at this edge.
 
 
@@ -77,9 +78,8 @@ def parse_plain_request(data: bytes) -> StreamRequest | None:
         return None
     (collection, channel_name, resource), is_chunked = match.groups(), message.version >= HttpVersion11
     authorization, is_persistent = message.headers.get(hdrs.AUTHORIZATION, ""), is_chunked and not message.should_close
-    return StreamRequest(
-        message.url, collection, unquote(channel_name), resource, authorization, is_chunked, is_persistent
-    )
+    fields = message.url, collection, unquote(channel_name), resource, authorization, is_chunked, is_persistent
+    return StreamRequest(*fields, byte_range=message.headers.get(hdrs.RANGE, ""))
 
 
 class StreamProtocol(asyncio.Protocol):
@@ -136,6 +136,7 @@ class StreamProtocol(asyncio.Protocol):
         is_chunked, is_head = request.version >= HttpVersion11, request.method == hdrs.METH_HEAD
         transport.switch_protocol(self)
         adopted = StreamRequest(request.rel_url, collection, channel_name, resource, "", is_chunked, is_head=is_head)
+        adopted.byte_range = request.headers.get(hdrs.RANGE, "")
         self._start_request(adopted, request[PERMISSION_KEY])
         return await asyncio.Future()
 

@@ -85,7 +85,7 @@ def receive_fragment(node: NodeState, upstream: Upstream, fragment: bytes) -> No
     partial, frame = channel.assembler.add_fragment(fragment)
     if fragment[0] != MessageKind.LIVE_FRAGMENT:
         if frame is not None and frame[RECORD_OFFSET] == histories.HISTORY_KIND:
-            histories.receive_block(channel, frame)
+            histories.receive_block(node, channel, frame)
         elif frame is not None:
             receive_replayed_frame(node, channel, frame)
     elif frame is not None:

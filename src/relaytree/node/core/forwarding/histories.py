@@ -1,114 +1,118 @@
 """Carries a `SegmentHistory` from the origin to an edge that begins to serve HLS. See journal/hls-cold-start.md.
 
 The request climbs the channel's tree. The answer is a run of *blocks*, which are frames of the record kind
-`HISTORY_KIND` whose payloads join to the history's frames. They travel like a viewer's replay from a keyframe: at the
+`HISTORY_KIND` whose payloads join to the encoded history. They travel like a viewer's replay from a keyframe: at the
 lowest priority, within each link's reservation, and with a request for temporary rate. No replay buffer stores them.
 A node that changes its parent asks the new one for the remaining blocks.
 """
 
-from collections.abc import Callable
 from functools import partial
 
 from relaytree.model.rate_requests import Purpose
+from relaytree.node.core.buffers import segment_history
 from relaytree.node.core.buffers.ranges import FrameRange
-from relaytree.node.core.buffers.segment_history import MAX_HISTORY_BYTES, HistoryTransfer
+from relaytree.node.core.buffers.segment_history import HistoryReceiver, HistoryTransfer, SegmentHistory
 from relaytree.node.core.state import Channel, Downstream, NodeState, Phase
-from relaytree.node.core.wire import FRAME_HEADER, FRAME_HEADER_SIZE, RequestHistory, encode_frame, split_frames
-from relaytree.node.interface import Buffer
+from relaytree.node.core.wire import FRAME_HEADER, FRAME_HEADER_SIZE, RequestHistory, encode_frame
+from relaytree.node.interface import Buffer, HistoryListener
 from relaytree.node.timing import HISTORY_TIMEOUT_S
 
 HISTORY_KIND = 0x81
-_LAST_BLOCK_FLAG = 2
 _BLOCK_SIZE_BYTES = 64 << 10  # A relay forwards whole blocks.
-_MAX_BLOCK_COUNT = MAX_HISTORY_BYTES // _BLOCK_SIZE_BYTES + 1
+_MAX_BLOCK_COUNT = 2 * segment_history.MAX_HISTORY_BYTES // _BLOCK_SIZE_BYTES
 
 
-def request_history(
-    node: NodeState, channel: Channel, end_sequence: int, handle_frames: Callable[[list[Buffer]], None]
-) -> None:
+def request_history(node: NodeState, channel: Channel, end_sequence: int, listener: HistoryListener) -> None:
     """Implements `DataPlane.request_history`."""
-    blocks: list[Buffer] = []
+    data, total_sizes, has_outline = bytearray(), set[int](), False
 
     def add_block(block: Buffer) -> None:
-        blocks.append(block)
-        if FRAME_HEADER.unpack_from(block)[5] & _LAST_BLOCK_FLAG:
-            handle_frames(_join_blocks(blocks))
+        nonlocal has_outline
+        total_sizes.add(_read_block(block)[2])
+        if len(total_sizes) > 1:  # The origin has dropped a segment between two requests.
+            return
+        data.extend(memoryview(block)[FRAME_HEADER_SIZE:])
+        if not has_outline and segment_history.has_outline(data):
+            has_outline = True
+            listener.add_outline(segment_history.decode_outline(bytes(data)))
+        if len(data) in total_sizes:
+            listener.add_older_frames(segment_history.decode_older_frames(bytes(data)))
 
-    _add_receiver(node, channel, RequestHistory(channel.index, end_sequence, 0), add_block)
+    _add_receiver(node, channel, end_sequence, listener, HistoryReceiver(0, add_block))
 
 
 def serve_request(node: NodeState, downstream: Downstream, request: RequestHistory) -> None:
-    channel, deadline_s = downstream.channel, node.clock() + HISTORY_TIMEOUT_S
-    queue_block = partial(_queue_block, downstream, FrameRange(0, 0, Purpose.KEYFRAME, deadline_s))
+    """The request replaces the child's previous one with the same `end_sequence`."""
+    channel, end_sequence, now_s = downstream.channel, request.end_sequence, node.clock()
+    for key, entries in list(downstream.history_blocks.items()):
+        if key == end_sequence or not entries or entries[0].deadline_s <= now_s:
+            for entry in downstream.history_blocks.pop(key):
+                entry.frame = None
+    frame_range = FrameRange(0, 0, Purpose.KEYFRAME, now_s + HISTORY_TIMEOUT_S)
+    queue_block = partial(_queue_block, downstream, frame_range)
     if not channel.is_origin:
-        _add_receiver(node, channel, request, queue_block)
+        _add_receiver(node, channel, end_sequence, downstream, HistoryReceiver(request.first_index, queue_block))
         return
-    data = memoryview(b"".join(channel.history.list_frames(request.end_sequence) if channel.history else ()))
-    last_index = max(len(data) - 1, 0) // _BLOCK_SIZE_BYTES
-    for index in range(request.first_index, max(last_index, request.first_index) + 1):
-        payload = data[index * _BLOCK_SIZE_BYTES : (index + 1) * _BLOCK_SIZE_BYTES]
-        flags = HISTORY_KIND << 8 | _LAST_BLOCK_FLAG * (index >= last_index)
-        sequence = _compute_block_sequence(request.end_sequence, index)
-        queue_block(encode_frame(channel.index, len(data), flags, sequence, 0, payload))
+    data = memoryview((channel.history or SegmentHistory()).encode_history(end_sequence))
+    for offset in range(request.first_index * _BLOCK_SIZE_BYTES, len(data), _BLOCK_SIZE_BYTES):
+        # The number orders the blocks in a queue, and differs from the sequence numbers of the channel's frames.
+        number = 1 << 62 | end_sequence % (1 << 40) << 16 | offset // _BLOCK_SIZE_BYTES
+        payload = data[offset : offset + _BLOCK_SIZE_BYTES]
+        queue_block(encode_frame(channel.index, len(data), HISTORY_KIND << 8, number, end_sequence, payload))
 
 
-def receive_block(channel: Channel, block: Buffer) -> None:
-    *_, flags, _, sequence, _ = FRAME_HEADER.unpack_from(block)
-    for transfer in channel.history_transfers.copy():
-        index = transfer.next_index
-        if sequence == _compute_block_sequence(transfer.end_sequence, index) and index < _MAX_BLOCK_COUNT:
-            transfer.blocks.append(block)
-            if flags & _LAST_BLOCK_FLAG:
-                channel.history_transfers.remove(transfer)
-            for first_index, receiver in transfer.receivers:
-                if index >= first_index:
-                    receiver(block)
+def receive_block(node: NodeState, channel: Channel, block: Buffer) -> None:
+    end_sequence, index, _ = _read_block(block)
+    if (transfer := channel.history_transfers.get(end_sequence)) is not None and index < _MAX_BLOCK_COUNT:
+        transfer.blocks[index] = block
+        transfer.next_index += index == transfer.next_index
+        update_transfers(node, channel, node.clock())
 
 
-def update_requests(node: NodeState, channel: Channel, now_s: float) -> None:
-    """Send the requests that the channel's present parent lacks, unless they would add to an overload."""
-    transfers, upstream = channel.history_transfers, channel.route.active
-    transfers[:] = [transfer for transfer in transfers if now_s < transfer.deadline_s]
-    if upstream is None or upstream.admission_state or upstream.link.is_slow(now_s):
-        return
-    for transfer in transfers:
-        if transfer.subscription_id != upstream.subscription_id:
-            transfer.subscription_id = upstream.subscription_id
-            request = RequestHistory(channel.index, transfer.end_sequence, transfer.next_index)
-            node.send_to_parent(upstream.link, request)
+def update_transfers(node: NodeState, channel: Channel, now_s: float) -> None:
+    """Pass on the blocks that have arrived, and request the others unless that would add to an overload."""
+    upstream = channel.route.active
+    for end_sequence, transfer in list(channel.history_transfers.items()):
+        _deliver_blocks(transfer)
+        if not transfer.receivers or now_s >= transfer.deadline_s:
+            channel.history_transfers.pop(end_sequence, None)
+        elif upstream is not None and not (upstream.admission_state or upstream.link.is_slow(now_s)):
+            index = min(receiver.next_index for receiver in transfer.receivers.values())
+            if transfer.subscription_id != upstream.subscription_id or index < transfer.next_index:
+                transfer.subscription_id, transfer.next_index = upstream.subscription_id, index
+                node.send_to_parent(upstream.link, RequestHistory(channel.index, end_sequence, index))
 
 
-def _compute_block_sequence(end_sequence: int, index: int) -> int:
-    """It orders the blocks of one history, and differs from the sequence numbers of the channel's frames."""
-    return 1 << 62 | end_sequence % (1 << 40) << 16 | index % (1 << 16)
+def _read_block(block: Buffer) -> tuple[int, int, int]:
+    """Return its history's `end_sequence`, its own index, and its history's size."""
+    _, _, total_size, *_, number, end_sequence = FRAME_HEADER.unpack_from(block)
+    return end_sequence, number & 0xFFFF, total_size
 
 
-def _join_blocks(blocks: list[Buffer]) -> list[Buffer]:
-    """A block's watermark is the size of its history, which changes if the origin drops a segment meanwhile."""
-    data = b"".join(memoryview(block)[FRAME_HEADER_SIZE:] for block in blocks)
-    is_consistent = all(FRAME_HEADER.unpack_from(block)[2] == len(data) for block in blocks)
-    return list(split_frames(memoryview(data))) if is_consistent else []
+def _add_receiver(node: NodeState, channel: Channel, end_sequence: int, key: object, receiver: HistoryReceiver) -> None:
+    transfer = channel.history_transfers.setdefault(end_sequence, HistoryTransfer(0.0))
+    transfer.receivers[key], transfer.deadline_s = receiver, node.clock() + HISTORY_TIMEOUT_S
+    update_transfers(node, channel, node.clock())
 
 
-def _add_receiver(
-    node: NodeState, channel: Channel, request: RequestHistory, receiver: Callable[[Buffer], None]
-) -> None:
-    now_s, first_index = node.clock(), request.first_index
-    for transfer in channel.history_transfers:
-        is_recent = now_s < transfer.deadline_s - HISTORY_TIMEOUT_S / 2
-        if is_recent and transfer.end_sequence == request.end_sequence and transfer.first_index <= first_index:
-            break
-    else:
-        transfer = HistoryTransfer(request.end_sequence, first_index, now_s + HISTORY_TIMEOUT_S)
-        channel.history_transfers.append(transfer)
-    transfer.receivers.append((first_index, receiver))
-    update_requests(node, channel, now_s)
-    for block in transfer.blocks[first_index - transfer.first_index :]:
-        receiver(block)
+def _deliver_blocks(transfer: HistoryTransfer) -> None:
+    for key, receiver in list(transfer.receivers.items()):
+        is_finished = isinstance(key, Downstream) and not _is_open(key)
+        while not is_finished and (block := transfer.blocks.get(receiver.next_index)) is not None:
+            receiver.next_index += 1
+            receiver.add_block(block)
+            is_finished = receiver.next_index * _BLOCK_SIZE_BYTES >= _read_block(block)[2]
+        if is_finished:
+            del transfer.receivers[key]
+
+
+def _is_open(downstream: Downstream) -> bool:
+    return downstream.link.downstreams.get(downstream.channel.index) is downstream and downstream.phase is Phase.GRANTED
 
 
 def _queue_block(downstream: Downstream, frame_range: FrameRange, block: Buffer) -> None:
-    link = downstream.link
-    if link.downstreams.get(downstream.channel.index) is downstream and downstream.phase is Phase.GRANTED:
-        link.shaper.replay_queue.add_frame(block, frame_range, 1.0)
+    if _is_open(downstream):
+        link = downstream.link
+        entry = link.shaper.replay_queue.add_frame(block, frame_range, 1.0)
+        downstream.history_blocks.setdefault(_read_block(block)[0], []).append(entry)
         link.shaper.has_backlog, link.replaying_downstreams[downstream] = True, None

@@ -1,6 +1,7 @@
 """The parent's side of recovery: which of the frames that a child requests are queued, awaited or gone."""
 
 from collections.abc import Set
+from itertools import chain
 
 from relaytree.model.rate_requests import Purpose
 from relaytree.node.core.buffers.expiry_history import decode_history, encode_history
@@ -56,7 +57,7 @@ def cancel_requests(downstream: Downstream) -> None:
     if (deferral := downstream.link.deferred_frames.deferrals.pop(downstream.channel.index, None)) is not None:
         deferral.is_cancelled = True  # Its frames must not follow the grant of a later subscription.
     downstream.link.replaying_downstreams.pop(downstream, None)
-    for entry in downstream.queued_frames.values():
+    for entry in chain(downstream.queued_frames.values(), *downstream.history_blocks.values()):
         entry.frame = None
 
 

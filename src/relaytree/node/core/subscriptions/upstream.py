@@ -415,7 +415,7 @@ class UpstreamManager:
             state = self._advance_acquisition(channel, now_s)
         missing_frames.request_frames(self._node, channel, now_s)
         if channel.history_transfers:
-            histories.update_requests(self._node, channel, now_s)
+            histories.update_transfers(self._node, channel, now_s)
         return state
 
     def get_deadline_s(self, channel: Channel, now_s: float) -> float:

@@ -10,7 +10,7 @@ from relaytree.model.records import LatePayload
 from relaytree.model.refusal import Refusal
 from relaytree.node.core.streams.ordering import Gap
 from relaytree.node.core.wire import FRAME_ROUTING_HEADER
-from relaytree.node.interface import RECORD_OFFSET, Buffer
+from relaytree.node.interface import RECORD_OFFSET, Buffer, HistoryOutline
 from relaytree.node.output.hls.playlists import MEDIA_PLAYLIST_NAME, render_media_playlist
 from relaytree.node.output.hls.window import SegmentWindow, can_start_window
 from relaytree.node.stamps import MIN_SEGMENT_COUNT, PAYLOAD_OFFSET, Rendition, Stamp, split_frame
@@ -53,7 +53,7 @@ class Packager:
     When the numbers do not continue, as after a change of origin, a new window replaces the former one. Playlists that
     do not block show the former window until the new one has a segment, so that players get its last segment too.
 
-    `request_history` gets the sequence number of the first frame. Nothing is served until `add_history`.
+    `request_history` gets the sequence number of the first frame. Nothing is served until `add_outline`.
     """
 
     def __init__(
@@ -66,7 +66,7 @@ class Packager:
         self.failure: Refusal | None = None  # From the end of the feed's stream until the next one starts.
         self.is_open = False  # The feed has this sink.
         self._request_history = request_history
-        self._early_frames: list[Buffer | None] | None = []  # Until `add_history`. None stands for a gap.
+        self._early_frames: list[Buffer | None] | None = []  # Until `add_outline`. None stands for a gap.
         self._handle_change, self._list_other_renditions = handle_change, list_other_renditions
         self._window: SegmentWindow | None = None
         self._former_window: SegmentWindow | None = None
@@ -89,16 +89,30 @@ class Packager:
     def find_last_sequence(self) -> int | None:
         return None if self._last_frame is None else FRAME_ROUTING_HEADER.unpack_from(self._last_frame)[5]
 
-    def add_history(self, frames: list[Buffer]) -> None:
-        """Begin to serve. `frames` directly precede the first frame, and are ignored after an earlier call."""
+    def add_outline(self, outline: HistoryOutline) -> None:
+        """Begin to serve. `outline` directly precedes the first frame, and is ignored after an earlier one."""
         if self._early_frames is None:
             return
-        for frame in (*frames, *self._early_frames):
+        for reduced_frame in outline.frames[: outline.reduced_count]:
+            self._add_frame(reduced_frame)
+        for segment in self._window.segments if self._window else ():
+            segment.is_pending = True
+        for frame in (*outline.frames[outline.reduced_count :], *self._early_frames):
             if frame is not None:
                 self._add_frame(frame)
             elif self._window is not None:
                 self._window.discard_open_part()
         self._early_frames = self._former_window = None
+        self._handle_change()
+
+    def add_older_frames(self, frames: list[Buffer]) -> None:
+        complete = Packager(lambda: None, list, lambda _sequence: None)
+        complete.add_outline(HistoryOutline(frames, 0))
+        if complete._window is None:
+            return
+        complete._window.close()
+        for window in filter(None, (self._window, self._former_window)):
+            window.complete_segments(complete._window)
         self._handle_change()
 
     def write_frame(self, frame: Buffer) -> None:
@@ -143,7 +157,7 @@ class Packager:
             last_position = former_window.position[0] - 1, len(former_window.segments[-1].parts) - 1
             if request.position is None or request.position <= last_position:
                 return Content([render_media_playlist(former_window)], 0.0)
-        if window is None or not window.segments[0].parts:
+        if window is None or not (window.segments[0].parts if window.has_parts else window.count_complete_segments()):
             return None
         if request.position is not None and not _is_listed(window, *request.position):
             return None
@@ -156,7 +170,7 @@ class Packager:
             open_index, open_part_index = window.position
             if (segment := window.get_segment(segment_index)) is None:
                 continue
-            if segment_index == open_index and part_index in (open_part_index, WHOLE_SEGMENT):
+            if segment.is_pending or (segment_index == open_index and part_index in (open_part_index, WHOLE_SEGMENT)):
                 return None
             parts = segment.parts if part_index == WHOLE_SEGMENT else segment.parts[part_index : part_index + 1]
             if chunks := [part.data for part in parts if part.data]:

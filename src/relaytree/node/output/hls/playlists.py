@@ -37,9 +37,19 @@ def _format_parts(segment: Segment) -> Iterable[str]:
         yield f'#EXT-X-PART:DURATION={duration_s:.5f},URI="{segment.index}.{index}.ts"{attribute}\n'
 
 
+def _create_placeholder(segment: Segment) -> Segment:
+    """Return a gap to precede `segment`, because hls.js rejects a playlist that has only parts."""
+    discontinuity_index = segment.discontinuity_index - segment.is_discontinuity
+    placeholder = Segment(segment.index - 1, discontinuity_index, False, segment.time_us - PART_TARGET_US)
+    placeholder.add_gaps(segment.time_us)
+    return placeholder
+
+
 def render_media_playlist(window: SegmentWindow, other_renditions: Sequence[str] = ()) -> bytes:
     """`other_renditions` has the names of the other channels of the program."""
     segments, (open_index, part_index) = window.list_segments(), window.position
+    if not window.count_complete_segments():
+        segments.insert(0, _create_placeholder(segments[0]))
     first_segment, has_parts = segments[0], window.has_parts
     lines = [
         f"#EXTM3U\n#EXT-X-VERSION:6\n#EXT-X-TARGETDURATION:{window.target_duration_s}\n",

@@ -36,6 +36,8 @@ _SESSION_CHECK_INTERVAL_S = 1.0
 _PLAYLIST_HEADERS = {"Content-Type": playlists.CONTENT_TYPE, "Cache-Control": "no-store"}
 # A shared cache would serve a session's URIs to viewers that no edge has admitted.
 _MEDIA_HEADERS = {"Content-Type": "video/mp2t", "Cache-Control": "private, max-age=60"}
+# ffmpeg and Chromium's player send this header. They never fail over, and would take a second edge for a rendition.
+_OPEN_RANGE = "bytes=0-"
 _RESPONSE_COST_S = 0.002  # The least that a response is charged, in seconds of media.
 _MAX_INLINE_BYTES = 8 << 10  # A larger chunk reaches a worker process through shared memory.
 _MAX_STORED_BYTES = 4 << 20
@@ -119,7 +121,8 @@ class HlsService:
     ) -> str | None:
         """Steer and admit the request like one for a stream. Its stream then continues as that of the session."""
         channel, scope = resolve_channel(self._data_plane, channel_name), request.channel_name
-        claims = create_claims(self._data_plane.plan.index, self._select_second_edge(channel), time.time())
+        second_edge = NO_NODE if request.byte_range == _OPEN_RANGE else self._select_second_edge(channel)
+        claims = create_claims(self._data_plane.plan.index, second_edge, time.time())
         session = Session(claims, scope, request.collection == "watch", time.monotonic())
         is_warm = channel in self._streams and self._streams[channel].packager.is_startable
         channel_request = replace(request, channel_name=channel_name, starts_at_keyframe=not is_warm)

@@ -9,7 +9,7 @@ from typing import NamedTuple
 from relaytree.model.errors import InputError
 from relaytree.node.core.streams.feed import ChannelFeed
 from relaytree.node.core.streams.viewer import Viewer
-from relaytree.node.interface import DataPlane
+from relaytree.node.interface import DataPlane, HistoryOutline
 from relaytree.node.output.hls.packager import Content, Packager, Request
 from relaytree.node.output.subscriptions import PLAYER_KEYFRAME_TIMEOUT_S
 from relaytree.node.timing import HISTORY_TIMEOUT_S
@@ -19,8 +19,10 @@ _BLOCKING_TARGET_COUNT = 3  # A request waits for this many target durations (RF
 # While the feed repairs a failure, a playlist that does not block stays available for this long. Most players exit at
 # an error, but wait for an unchanged playlist.
 STALE_PLAYLIST_DURATION_S = 15.0
-# A player that comes from another edge or rendition has little buffer, and needs only the latest segment.
-_CONTINUATION_TIMEOUT_S = HISTORY_TIMEOUT_S / 4
+# The older segments would not follow a later outline in time, so the edge collects live segments instead.
+_OUTLINE_TIMEOUT_S = HISTORY_TIMEOUT_S / 4
+# A player that comes from another edge or rendition has little buffer, and can continue without a history.
+_CONTINUATION_TIMEOUT_S = _OUTLINE_TIMEOUT_S / 2
 
 # Takes the content, or the error.
 Answer = Callable[[Content | Exception], None]
@@ -84,8 +86,8 @@ class HlsStream:
     def check_deadlines(self, now_s: float) -> None:
         if self.packager.failure is None:
             self._live_time_s = now_s
-        if now_s >= self._history_time_s + (_CONTINUATION_TIMEOUT_S if self._waiting_requests else HISTORY_TIMEOUT_S):
-            self.packager.add_history([])
+        if now_s >= self._history_time_s + (_CONTINUATION_TIMEOUT_S if self._waiting_requests else _OUTLINE_TIMEOUT_S):
+            self.packager.add_outline(HistoryOutline([], 0))
         if not self.packager.is_open:
             self._open_stream()
         if self._waiting_requests and self._waiting_requests[0].deadline_s <= now_s:
@@ -100,7 +102,7 @@ class HlsStream:
 
     def _request_history(self, end_sequence: int) -> None:
         self._history_time_s = time.monotonic()
-        self._data_plane.request_history(self._channel, end_sequence, self.packager.add_history)
+        self._data_plane.request_history(self._channel, end_sequence, self.packager)
         self._changed.set()
 
     def _answer_requests(self) -> None:

@@ -39,6 +39,7 @@ class Segment:
     parts: list[Part] = field(default_factory=list)
     duration_us: int = 0
     size_bytes: int = 0
+    is_pending: bool = False  # Its parts are from an outline, and lack their media.
 
     def add_part(self, duration_us: int, data: bytes | None) -> None:
         self.parts.append(Part(duration_us := max(duration_us, _MIN_DURATION_US), data))
@@ -150,6 +151,14 @@ class SegmentWindow:
         self.is_closed = True
         if not self.segments[-1].parts and len(self.segments) > 1:
             self.segments.pop()
+
+    def complete_segments(self, source: "SegmentWindow") -> None:
+        """Give the pending segments the media of `source`, which was cut from the same frames in full."""
+        for segment in self.segments:
+            if segment.is_pending and (complete := source.get_segment(segment.index)) is not None:
+                for index, part in enumerate(complete.parts):
+                    segment.parts[index] = Part(segment.parts[index].duration_us, part.data)
+                segment.size_bytes, segment.is_pending = complete.size_bytes, False
 
     def _estimate_open_duration_us(self) -> int:
         """No stamp gives the end of the last part before a discontinuity. Every edge derives it from the same times."""

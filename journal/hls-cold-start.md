@@ -1,0 +1,32 @@
+# The history of a cold edge
+
+## Problem
+
+Chromium's player fails with `DEMUXER_ERROR_COULD_NOT_PARSE` on a live playlist of under three segments. A cold edge has only the frames since the
+latest keyframe, and needs 4 to 6 s for the rest.
+
+A longer replay buffer would cost every node 2.7 times its memory, for every channel. A copy from a peer over HTTP would bypass the
+reservations. So the origin retains the segments, and sends them down the tree at the priority of a keyframe replay.
+
+## Steps
+
+The time from the request to the multivariant playlist, on virtual time: 2.9 Mbit/s, segments of 2 s, three hops with 13 to 27 Mbit/s reserved.
+
+| version | time |
+| --- | ---: |
+| one request, not repeated | 4.7 s |
+| repeated at a new parent, from the next block | 1.8 s |
+| one transfer for each node, whose request replaces the previous one; the newest segment first | 0.8 s |
+
+The first version assumed that a path lasts for the transfer. But a join begins at a standby, and moves to its primary parent after 0.5 s. The
+second sent the blocks twice on the first link, because the transfer for the former child continued.
+
+The third sends an *outline* first: the newest segment in full, and only the stamps of the older ones. That suffices for the playlist and
+for a low-latency player. A request for an older segment waits for its bytes. An outline that takes over 1.5 s is ignored, because the rest
+would then be too late for a player that has been promised it.
+
+## Not done
+
+- The planner's budget for keyframe replays limits the rate in a small cluster. The budget for resumes is ten times larger, but the two share one
+  debt, so histories would then leave nothing for joins of `stream.ts`.
+- Only the origin answers. A warm edge on the path could, if it kept the stamps beside its parts.
