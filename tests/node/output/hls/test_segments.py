@@ -1,0 +1,264 @@
+"""An origin's numbering and an edge's packager together, on frames without real pictures."""
+
+import itertools
+import random
+from typing import NamedTuple
+
+import pytest
+
+from relaytree.model.node_plan import Directory, NodePlan, NodeUpdate, encode_directory
+from relaytree.model.records import encode_record
+from relaytree.model.topology import Channel, Node
+from relaytree.node.core.buffers.segment_history import SegmentHistory, decode_older_frames, decode_outline
+from relaytree.node.core.streams.ordering import Gap
+from relaytree.node.core.wire import encode_frame
+from relaytree.node.ingest.hls_numbering import SegmentNumbering
+from relaytree.node.ingest.mpegts_packets import create_packet
+from relaytree.node.interface import RECORD_OFFSET, HistoryOutline
+from relaytree.node.output.hls import window
+from relaytree.node.output.hls.packager import Packager, parse_request
+from relaytree.node.stamps import STAMPED_FLAG, remove_stamp
+from relaytree.runtime.http import HttpError
+from tests.support.hls.clients import Recording, check_recordings, parse_playlist
+
+START_TIME_S = 1_800_000_000
+TABLES = create_packet(0, 0, b"\xff" * 184) + create_packet(0x1000, 0, b"\xff" * 184)
+WRAP_S = 2**33 / 90_000
+
+
+class Picture(NamedTuple):
+    timestamp_s: float
+    is_keyframe: bool
+
+
+def list_pictures(duration_s, fps=25.0, gop=50, start_s=1.4):
+    return [Picture((start_s + index / fps) % WRAP_S, not index % gop) for index in range(round(duration_s * fps))]
+
+
+class Origin:
+    """Channels 0 and 1 are renditions of a program."""
+
+    def __init__(self, keyframe_interval_s=2):
+        channels = tuple(Channel(name, 0, 500, 25, keyframe_interval_s, 8, program="sport") for name in ("high", "low"))
+        plan, programs = NodePlan("origin"), {}
+        plan.apply_update(
+            NodeUpdate(
+                1, "hash", None, directory=encode_directory(Directory((Node("origin", 0, "origin", 1),), channels))
+            )
+        )
+        self.numberings = [SegmentNumbering(plan, channel, programs) for channel in (0, 1)]
+        self.frames, self.publishers = ([], []), [object(), object()]
+
+    def publish(self, picture, time_s, channel=0, packet_count=1):
+        frames, time_us = self.frames[channel], round(1e6 * (START_TIME_S + time_s))
+        payload = TABLES * picture.is_keyframe + create_packet(0x100, 0, len(frames).to_bytes(4)) * packet_count
+        stamp = self.numberings[channel].stamp_picture(
+            self.publishers[channel], payload, picture.is_keyframe, picture.timestamp_s, time_us, 0
+        )
+        fields = channel, 1, picture.is_keyframe | STAMPED_FLAG * bool(stamp), len(frames) + 1, time_us
+        frames.append(encode_frame(*fields, payload + stamp))
+        if stamp:
+            assert remove_stamp(frames[-1][RECORD_OFFSET:]) == encode_record(
+                0, payload, picture.is_keyframe, *fields[3:]
+            )
+
+    def publish_all(self, pictures, fps=25.0, **options):
+        for picture in pictures:
+            self.publish(picture, len(self.frames[0]) / fps, **options)
+        return self.frames[0]
+
+
+def create_packager():
+    packager = Packager(lambda: None, list, lambda _sequence: None)
+    packager.add_outline(HistoryOutline([], 0))
+    return packager
+
+
+def read_resource(packager, name):
+    content = packager.find_content(parse_request(name))
+    return content and b"".join(content.chunks)
+
+
+def record_edge(frames, lost_indexes=()):
+    """Return every playlist, part and segment that the first session gets at an edge that receives `frames`."""
+    packager, recording = create_packager(), Recording()
+    for index, frame in enumerate(frames):
+        if index in lost_indexes:
+            packager.write_gap(Gap(index, index), "upstream_failure")
+            continue
+        packager.write_frame(frame)
+        text = read_resource(packager, "media.m3u8")
+        if text and (recording.playlists[-1][1] != text.decode() if recording.playlists else packager.is_startable):
+            recording.playlists.append((index, text.decode()))
+            for segment in parse_playlist(text.decode()).segments:
+                names = [part.uri for part in segment.parts if not part.gap]
+                for name in names + [segment.uri] * bool(segment.uri and not segment.gap_tag):
+                    data = read_resource(packager, name)
+                    assert recording.media.setdefault(name, data) == data
+    return recording
+
+
+def collect_segments(recording):
+    segments = (
+        segment
+        for _, text in recording.playlists
+        for segment in parse_playlist(text).segments
+        if segment.uri and not segment.gap_tag
+    )
+    return list({segment.uri: segment for segment in segments}.values())
+
+
+@pytest.mark.parametrize(
+    ("fps", "gop", "declared_interval_s", "expected_duration_s"),
+    [
+        (25, 50, 2, 2),
+        (30000 / 1001, 60, 2, 2.002),
+        (24000 / 1001, 48, 2, 2.002),
+        (50, 96, 2, 1.92),
+        (60, 60, 1, 2),
+        (25, 1, 1, 2),
+        (25, 36, 2, 1.44),
+        (25, 100, 4, 4),
+    ],
+)
+def test_segments_begin_at_keyframes_and_parts_fill_their_target(fps, gop, declared_interval_s, expected_duration_s):
+    pictures = list_pictures(30, fps, gop, start_s=WRAP_S - 9)
+    recording = record_edge(Origin(declared_interval_s).publish_all(pictures, fps))
+    assert len(set(check_recordings(recording).values())) == 1
+    segments = collect_segments(recording)
+    assert [segment.duration for segment in segments] == [pytest.approx(expected_duration_s, abs=0.001)] * len(segments)
+    for _, text in recording.playlists[-6:]:
+        for segment in parse_playlist(text).segments:
+            assert all(part.duration >= 0.85 * 0.41 for part in segment.parts[:-1])
+            if segment.parts and segment.uri:
+                assert segment.parts[0].independent == "YES"
+                assert recording.media[segment.uri] == b"".join(recording.media[part.uri] for part in segment.parts)
+
+
+def test_scene_cuts_cause_no_segment_without_a_keyframe():
+    generator, pictures, next_index = random.Random(1), [], 0
+    for index in range(1500):
+        pictures.append(Picture(index / 25, index == next_index))
+        next_index += generator.choice([50, 50, generator.randint(5, 49)]) if index == next_index else 0
+    recording = record_edge(Origin().publish_all(pictures))
+    check_recordings(recording)
+    keyframe_numbers = {index for index, picture in enumerate(pictures) if picture.is_keyframe}
+    for segment in collect_segments(recording):
+        assert int.from_bytes(recording.media[segment.uri][3 * 188 - 4 : 3 * 188]) in keyframe_numbers
+
+
+def test_long_gop_is_split_into_segments_with_tables_and_each_playlist_has_a_keyframe():
+    recording = record_edge(Origin().publish_all(list_pictures(45, gop=250)))
+    check_recordings(recording)
+    segments = collect_segments(recording)
+    assert all(recording.media[segment.uri].startswith(TABLES) for segment in segments)
+    assert len(segments) == 22
+    first_index = parse_playlist(recording.playlists[0][1]).media_sequence
+    assert {(parse_playlist(text).media_sequence - first_index) % 5 for _, text in recording.playlists} == {0}
+
+
+def test_slides_get_a_playlist_without_parts():
+    recording = record_edge(Origin().publish_all(list_pictures(30, fps=1, gop=2), fps=1))
+    check_recordings(recording)
+    assert not any("PART" in text for _, text in recording.playlists)
+    assert {segment.duration for segment in collect_segments(recording)} == {2}
+
+
+@pytest.mark.parametrize("jump_s", [-5, 3, 5000])
+def test_timestamp_jump_is_a_discontinuity(jump_s):
+    pictures = list_pictures(7, start_s=100) + list_pictures(9, start_s=107 + jump_s)
+    recording = record_edge(Origin().publish_all(pictures))
+    numbers = list(check_recordings(recording).values())
+    assert [len(list(group)) for _, group in itertools.groupby(numbers)] == [4, 4]
+    assert numbers[-1] == numbers[0] + 1
+
+
+@pytest.mark.parametrize("seed", range(12))
+def test_edges_with_any_losses_agree_on_numbers_and_bytes(seed):
+    generator, origin = random.Random(seed), Origin()
+    for _ in range(3):
+        origin.publishers[0] = object()
+        frames = origin.publish_all(list_pictures(generator.uniform(3, 12), gop=generator.choice([25, 50, 125])))
+    starts = generator.sample(range(30, len(frames)), 3)
+    lost_indexes = {index for start in starts for index in range(start, start + generator.choice([1, 20, 70, 160]))}
+    whole, damaged = record_edge(frames), record_edge(frames, lost_indexes)
+    numbers = check_recordings(whole)
+    for index, number in check_recordings(damaged).items():
+        assert numbers.get(index, number) == number or f"{index}.ts" not in damaged.media
+    for name, data in damaged.media.items():
+        assert whole.media[name].startswith(data) if name.count(".") == 1 else whole.media[name] == data
+
+
+def read_first_timestamps(recording, frames_start_s):
+    """Return the timestamp of each segment's first picture, by its URI."""
+    return {
+        segment.uri: round(frames_start_s + int.from_bytes(recording.media[segment.uri][3 * 188 - 4 : 3 * 188]) / 25, 2)
+        for segment in collect_segments(recording)
+    }
+
+
+@pytest.mark.parametrize(
+    ("gop", "lag_count", "skipped_count"),
+    [(25, 0, 0), (25, 30, 0), (25, 5, 75), (25, -20, 125), (50, 70, 100), (50, -20, 100), (50, -80, 150)],
+)
+def test_renditions_share_boundaries_whenever_they_start(gop, lag_count, skipped_count):
+    origin, pictures = Origin(), list_pictures(27, gop=gop)
+    events = [(index, 0, picture) for index, picture in enumerate(pictures)]
+    events += [(index + lag_count, 1, picture) for index, picture in enumerate(pictures) if index >= skipped_count]
+    for index, channel, picture in sorted(events):
+        origin.publish(picture, index / 25, channel)
+    high, low = (record_edge(frames) for frames in origin.frames)
+    high_numbers, low_numbers = check_recordings(high), check_recordings(low)
+    assert low_numbers.items() <= high_numbers.items()
+    high_times_s, low_times_s = read_first_timestamps(high, 0), read_first_timestamps(low, skipped_count / 25)
+    assert len(low_times_s) >= 9 and set(list(low_times_s.items())[1:]) <= high_times_s.items()
+
+
+def test_renditions_stay_aligned_when_their_encoder_restarts():
+    origin = Origin()
+    for start_s, frame_counts in ((0, (160, 145)), (8, (250, 250))):
+        origin.publishers = [object(), object()]
+        for index, picture in enumerate(list_pictures(10)):
+            for channel in (1, 0):
+                if index < frame_counts[channel]:
+                    origin.publish(picture, start_s + index / 25, channel)
+    high, low = (check_recordings(record_edge(frames)) for frames in origin.frames)
+    assert high == low and len(set(high.values())) == 2
+
+
+@pytest.mark.parametrize("gop", [25, 50, 250])
+def test_history_lets_an_edge_start_at_any_keyframe(gop):
+    frames, history = Origin().publish_all(list_pictures(32, gop=gop)), SegmentHistory()
+    whole = record_edge(frames)
+    for index, frame in enumerate(frames):
+        history.add_frame(index + 1, frame)
+        if index >= 250 and index % gop == min(gop - 1, 60):
+            start = index - index % gop
+            packager = Packager(lambda: None, list, lambda _sequence: None)
+            for live_frame in frames[start : index + 1]:
+                packager.write_frame(live_frame)
+            assert read_resource(packager, "media.m3u8") is None
+            packager.add_outline(decode_outline(data := history.encode_history(start + 1)))
+            assert packager.is_startable
+            text = read_resource(packager, "media.m3u8")
+            names = [segment.uri for segment in parse_playlist(text.decode()).segments if segment.uri]
+            assert read_resource(packager, names[0]) is None
+            assert read_resource(packager, names[-1]) == whole.media[names[-1]]
+            packager.add_older_frames(decode_older_frames(data))
+            assert read_resource(packager, "media.m3u8") == text
+            assert [read_resource(packager, name) for name in names] == [whole.media[name] for name in names]
+    assert not decode_outline(history.encode_history(len(frames) - 25 * (10 if gop <= 50 else 22))).frames
+
+
+@pytest.mark.parametrize(("max_bytes", "expected_count"), [(window.MAX_WINDOW_BYTES, 6), (400_000, 4)])
+def test_retention_is_bounded_by_time_and_by_size(monkeypatch, max_bytes, expected_count):
+    monkeypatch.setattr(window, "MAX_WINDOW_BYTES", max_bytes)
+    packager = create_packager()
+    for frame in Origin().publish_all(list_pictures(41), packet_count=10):
+        packager.write_frame(frame)
+    playlist = parse_playlist(read_resource(packager, "media.m3u8").decode())
+    open_index = int(playlist.preload_hint.uri.split(".")[0])
+    assert playlist.media_sequence == open_index - 4
+    assert read_resource(packager, f"{open_index - expected_count}.ts")
+    with pytest.raises(HttpError, match="404"):
+        read_resource(packager, f"{open_index - expected_count - 1}.ts")
