@@ -50,6 +50,7 @@ class BenchmarkNode(SimulatedNode):
 
     def __init__(self, plan: NodePlan, failed_nodes: set[int]) -> None:
         super().__init__(plan, lambda node: node not in failed_nodes)
+        self.published_channels: list[int] = []
         self.storm: ReportStorm | None = None
         self.links: dict[tuple[int, int], Link] | None = None  # Kept only for a storm.
         self.new_channels: list[int] = []  # They count as blocked until the next epoch.
@@ -81,6 +82,7 @@ class BenchmarkNode(SimulatedNode):
     def create_report(self, is_snapshot: bool) -> NodeReport:
         self.blocked_channels = [*self.waits, *self.new_channels]
         report = super().create_report(is_snapshot)
+        report.published_channels = self.published_channels
         if self.storm is not None:
             self.storm.complete_report(report)
         return report
@@ -114,6 +116,9 @@ class NodeHost:
             plan = NodePlan(topology.nodes[index].name) if index in observers else EpochOnlyPlan(directory, index)
             self._nodes[index] = BenchmarkNode(plan, self._failed_nodes)
             self._nodes[index].links = {} if self._keeps_links else None
+        for index, channel in enumerate(topology.channels):
+            if channel.origin in self._nodes:
+                self._nodes[channel.origin].published_channels.append(index)
         self._observers = [self._nodes[index] for index in observers]
         async with self._tasks:
             while True:
