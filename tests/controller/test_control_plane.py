@@ -1,12 +1,14 @@
 """Real planners with their workers, real frontends and the nodes' real control client, without a data plane."""
 
 import asyncio
+import math
 import time
 from contextlib import suppress
 
 import psutil
 import pytest
 
+from relaytree.controller.admin import health
 from relaytree.controller.planner import planning_loop
 from relaytree.controller.planner.worker import WorkerState
 from relaytree.controller.planner.worker_process import WorkerProcess
@@ -97,7 +99,9 @@ async def test_stream_of_blocked_joins_is_served_at_a_bounded_epoch_rate(control
         await asyncio.sleep(0.03)
     _, status = await control_plane.wait_for_leader(has_pair_count(channel_count))
     pacing = PACINGS[Cause.BLOCKED]
-    max_epoch_count = pacing.burst_count + (time.monotonic() - start_time_s) / pacing.mean_interval_s + 1
+    duration_s = time.monotonic() - start_time_s
+    max_epoch_count = pacing.burst_count + duration_s / pacing.mean_interval_s + 1
+    max_epoch_count += math.ceil(duration_s / health._SAVE_DELAY_S)  # The channels lack publishers, which is saved too.
     assert status["saved_epoch"] - first_epoch <= max_epoch_count
     await control_plane.wait_for_adoption(status["saved_epoch"])
     assert all(node.plan.get_parents(channel)[0] != NO_NODE for channel in range(channel_count))

@@ -7,10 +7,14 @@ from types import SimpleNamespace
 import msgspec
 
 from relaytree.controller.frontend.distributor import Distributor, NodeSession
+from relaytree.controller.frontend.update_builder import MAX_BROADCAST_NODE_COUNT
 from relaytree.model.node_plan import NodeUpdate
 from relaytree.model.plan import create_empty_plan
 from relaytree.model.plan_delta import PlanDelta, compute_delta, compute_snapshot
+from tests.support import planning
+from tests.support.plan_validation import validate_plan
 from tests.support.plans import create_topology
+from tests.support.waiting import wait_until
 
 EDGE, WAITING_EDGE = 1, 2
 
@@ -47,3 +51,26 @@ async def test_epoch_that_does_not_affect_a_node_waits_for_its_next_request():
     await apply_delta(compute_delta(base, dataclasses.replace(base, epoch=4, directives=directives)))
     assert list_epochs(EDGE) == [3, 4]
     task.cancel()
+
+
+async def test_path_of_a_blocked_pair_precedes_the_other_nodes_of_a_large_epoch():
+    topology = planning.create_topology([MAX_BROADCAST_NODE_COUNT + 10], [planning.create_trunk(0, 1)])
+    driver, distributor, receivers = planning.EngineDriver(topology), Distributor(), []
+    driver.settle()
+    base, edge = driver.plan, len(topology.nodes) - 3
+    distributor.apply_delta(compute_snapshot(base), "hash")
+    for node in range(len(topology.nodes)):
+        connection = SimpleNamespace(is_closed=False, backlog_bytes=0, send=lambda _, node=node: receivers.append(node))
+        distributor.add_session(node, NodeSession(connection, incarnation=1, epoch=base.epoch, last_message_time_s=0.0))
+    receivers.clear()
+    distributor.waiting_nodes.add(edge)
+    distributor.blocked_channels[edge] = [0]
+    driver.set_viewers([(0, node) for node in range(1, len(topology.nodes))], 1, is_blocked=True)
+    plan = driver.run_for(0.1)[0].plan
+    distributor.apply_delta(compute_delta(base, plan), "hash")
+    task = asyncio.create_task(distributor.run())
+    await wait_until(lambda: len(receivers) == len(topology.nodes))
+    task.cancel()
+    path = list(reversed(validate_plan(plan, driver.pairs).paths[0, edge]))
+    assert len(path) > 2
+    assert receivers[: len(path)] == path

@@ -63,7 +63,7 @@ _SIZING_BUDGET_PER_CHANGE, _SIZING_BUDGET_PER_S = 100, 1e6
 # A surging channel's tree is solved again after this time, when its first viewers have been served.
 _SURGE_DELAY_S = 3.0
 _SURGE_ROUND_INTERVAL_S = 1.5
-_SURGE_STEP_COUNT = 6  # Of a round in a network that sizes its headroom in the background.
+_SURGE_STEP_COUNT = 10  # Of a round in a network that sizes its headroom in the background.
 # Then the limits are renewed too, if the number of pairs has grown by this share since they last were.
 _RENEWAL_GROWTH_FRACTION = 0.25
 _RENEWAL_MOVED_FRACTION = 0.02  # Or if surges have moved this share of them.

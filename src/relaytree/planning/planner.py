@@ -63,6 +63,7 @@ _MAX_SHORTAGE_ROUND_COUNT = 3
 _SHUFFLE_SEED = 1
 # A plan with more branches sizes its headroom in steps of about 0.1 s, between which epochs pass.
 BRANCHES_PER_SIZING_STEP = 2_000_000
+_TREE_STEPS_PER_SIZING_STEP = 12
 _MAX_STEPPED_ATTEMPT_COUNT = 2
 _MAX_UNSPLIT_PAIR_COUNT = 50_000  # With more, an epoch may pass between the layouts of the lanes and the standby plane.
 
@@ -301,8 +302,9 @@ class Planner:
         self._prepare_full_pass()
         yield from self._iterate_lanes(is_full_plan=True)
         yield
+        step_count = _TREE_STEPS_PER_SIZING_STEP * self._count_sizing_steps()
         yield from self.router.optimize_trees(
-            self._rng.permutation(self._all_channels), self._settings.max_moved_fraction
+            self._rng.permutation(self._all_channels), self._settings.max_moved_fraction, step_count
         )
         self.evacuation.restart_passes()
         relax_queue_delays(self.network.state)

@@ -6,9 +6,9 @@
 import asyncio
 import math
 import time
-from collections import Counter, deque
+from collections import deque
 from collections.abc import Callable, Iterator, Mapping, Sequence
-from itertools import compress, zip_longest
+from itertools import chain, compress, zip_longest
 
 import numpy as np
 from numpy.typing import NDArray
@@ -27,7 +27,7 @@ from relaytree.controller.planner.replica import PlannerReplica
 from relaytree.controller.report_table import compute_current_demand
 from relaytree.model.control_messages import REPORT_INTERVAL_S
 from relaytree.model.delay_histogram import compute_percentile_ms
-from relaytree.model.plan import Plan, compute_pair_keys, find_refused_pairs
+from relaytree.model.plan import Plan, check_members, compute_pair_keys, find_refused_pairs
 from relaytree.model.reports import NodeReport
 from relaytree.runtime.config import ClusterConfig
 
@@ -64,12 +64,15 @@ class UnservedPairs:
 
     def __init__(self) -> None:
         self.pairs: set[tuple[int, int]] = set()
-        self._samples: deque[list[tuple[int, int]]] = deque(maxlen=_UNSERVED_WINDOW_SAMPLE_COUNT)
+        self._samples: deque[NDArray[np.uint32]] = deque(maxlen=_UNSERVED_WINDOW_SAMPLE_COUNT)
 
     def add_sample(self, reports: Mapping[int, NodeReport]) -> None:
-        self._samples.append([(channel, edge) for edge, each in reports.items() for channel in each.unserved_channels])
-        counts = Counter(pair for sample in self._samples for pair in sample)
-        self.pairs = {pair for pair, count in counts.items() if count >= _MIN_UNSERVED_SAMPLE_COUNT}
+        """It uses arrays, because an overload can leave most pairs unserved for a moment."""
+        lists = [report.unserved_channels for report in reports.values()]
+        edges = np.repeat(np.array(list(reports), np.uint32), list(map(len, lists)))
+        self._samples.append(compute_pair_keys(np.fromiter(chain(*lists), np.uint32, len(edges)), edges))
+        keys, counts = np.unique(np.concatenate(self._samples), return_counts=True)
+        self.pairs = {divmod(key, 1 << 16) for key in keys[counts >= _MIN_UNSERVED_SAMPLE_COUNT].tolist()}
 
 
 class HealthMonitor:
@@ -85,6 +88,7 @@ class HealthMonitor:
         self._audiences: dict[int, tuple[int, float]] = {}  # By channel: its viewers, and when it last had any.
         self._refused_audiences: dict[int, int] = {}
         self._unserved = UnservedPairs()
+        self.sampled_health: Health | None = None  # At most `SAMPLE_INTERVAL_S` old.
         self._unserved_viewer_counts: dict[tuple[int, int], int] = {}  # Of the pairs that no other problem explains.
 
     async def run(self) -> None:
@@ -115,7 +119,7 @@ class HealthMonitor:
             self._unserved.add_sample(self._replica.get_reports())
             if (plan := self._replica.saved.plan) is not None:
                 self._count_unserved_viewers(plan)
-            self.evaluate_health()
+            self.sampled_health = self.evaluate_health()
 
     def _count_unserved_viewers(self, plan: Plan) -> None:
         """A pair keeps its largest audience, because its viewers leave between their retries."""
@@ -133,7 +137,7 @@ class HealthMonitor:
         reports = self._replica.planning.reports.reports
         demand = compute_current_demand([reports[edge] for edge in {edge for _, edge in pairs}])
         keys = compute_pair_keys(*np.array(pairs, np.int64).reshape(-1, 2).T)
-        is_selected = np.isin(compute_pair_keys(demand.channels, demand.edges), keys)
+        is_selected = check_members(compute_pair_keys(demand.channels, demand.edges), keys)
         rows = zip(*(column[is_selected].tolist() for column in demand), strict=True)
         return {(channel, edge): count for channel, edge, count in rows}
 

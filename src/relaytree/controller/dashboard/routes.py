@@ -63,7 +63,7 @@ class Dashboard:
     def _record_sample(self) -> None:
         saved = self._replica.saved
         if saved.plan is not None and self._service.get_status().role != "recovering":
-            self._history.record_losses(self._health_monitor.evaluate_health())
+            self._history.record_losses(self._health_monitor.sampled_health or self._health_monitor.evaluate_health())
             leader_name, delays = self._service.get_status().leader_name, self._health_monitor.delays
             self._history.record_sample(saved.plan, saved.statistics, leader_name, delays, self._lower_bound)
 

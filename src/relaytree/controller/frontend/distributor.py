@@ -3,10 +3,11 @@
 import asyncio
 import time
 from dataclasses import dataclass
+from itertools import chain, islice
 
 from msgspec.structs import replace
 
-from relaytree.controller.frontend.update_builder import UpdateBuilder
+from relaytree.controller.frontend.update_builder import MAX_BROADCAST_NODE_COUNT, UpdateBuilder
 from relaytree.controller.timing import BATCH_DELAY_S, TICK_INTERVAL_S
 from relaytree.model.control_messages import NodeMessage, ReportRequest, StartRequest
 from relaytree.model.credentials import SignedCredentials
@@ -18,6 +19,7 @@ from relaytree.runtime.messages import MessageConnection
 # repair epoch is due just when the nodes of a lost frontend arrive with their TLS handshakes.
 _MIN_SEND_DURATION_S = BATCH_DELAY_S
 _MAX_SEND_DURATION_S = 2 * TICK_INTERVAL_S
+_MAX_PRIORITIZED_PATH_COUNT = 100
 
 
 @dataclass(eq=False, slots=True)
@@ -51,6 +53,7 @@ class Distributor:
         self.signed_credentials: SignedCredentials | None = None
         self.sessions: dict[int, NodeSession] = {}
         self.waiting_nodes: set[int] = set()  # Nodes that retry something with each epoch.
+        self.blocked_channels: dict[int, list[int]] = {}  # By waiting node.
         self.start_request = StartRequest(0, 0, {})
         self.sent_update_count = self.sent_snapshot_count = 0
         # For each starting node, the first request that covers it, and then the epoch that was granted.
@@ -59,6 +62,7 @@ class Distributor:
         self._next_request_id = 1
         self._is_request_outdated = False
         # Ordered sets.
+        self._first_sessions: dict[NodeSession, None] = {}  # Paths of blocked pairs, which precede a long queue.
         self._urgent_sessions: dict[NodeSession, None] = {}
         self._congested_sessions: dict[NodeSession, None] = {}
         self._has_work = asyncio.Event()
@@ -78,6 +82,7 @@ class Distributor:
     def remove_session(self, node: int) -> None:
         session = self.sessions.pop(node)
         self.waiting_nodes.discard(node)
+        self.blocked_channels.pop(node, None)
         self._is_request_outdated |= self._start_request_ids.pop(session, None) is not None
         self._start_epochs.pop(session, None)
 
@@ -91,6 +96,10 @@ class Distributor:
         affected_nodes = self.builder.apply_delta(delta, epoch_hash) - self.waiting_nodes
         # Waiting nodes come last, so that their parents have the epoch when they retry.
         nodes = [*affected_nodes & self.sessions.keys(), *self.waiting_nodes]
+        if len(nodes) > MAX_BROADCAST_NODE_COUNT:
+            pairs = ((channel, node) for node, channels in self.blocked_channels.items() for channel in channels[:2])
+            paths = (self.builder.list_path(*pair) for pair in islice(pairs, _MAX_PRIORITIZED_PATH_COUNT))
+            self._first_sessions |= {self.sessions[node]: None for node in chain(*paths) if node in self.sessions}
         if delta.lost_nodes is not None or delta.lost_trunks is not None:  # Any node's next join may depend on it.
             nodes += self.sessions
         self.schedule_updates([*(self.sessions[node] for node in nodes), *self._start_epochs])
@@ -130,8 +139,8 @@ class Distributor:
             while sessions:
                 end_time_s = time.monotonic() + duration_s
                 while sessions and time.monotonic() < end_time_s:
-                    session = next(iter(sessions))
-                    del sessions[session]
+                    queue = self._first_sessions or sessions
+                    del queue[session := next(iter(queue))]
                     self._send_update(session)
                 yield_time_s = time.monotonic()
                 await asyncio.sleep(0)

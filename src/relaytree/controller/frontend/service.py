@@ -202,6 +202,10 @@ class Frontend:
         session.epoch = max(session.epoch, state.epoch)
         for link in self.links:
             link.pending.reports.append(report)
+        if state.blocked_channels:
+            self.distributor.blocked_channels[node] = state.blocked_channels
+        else:
+            self.distributor.blocked_channels.pop(node, None)
         if state.blocked_channels or state.suspected_sources or state.descriptors or state.is_draining:
             self.distributor.waiting_nodes.add(node)
             self._schedule_flush()

@@ -8,7 +8,17 @@ import numpy as np
 from numpy.typing import NDArray
 
 from relaytree.model.neighbors import NeighborTable
-from relaytree.model.node_plan import NO_NODE, Directory, NodeUpdate, SiteUpdate, compress_site_update, encode_directory
+from relaytree.model.node_plan import (
+    INGRESS,
+    NO_NODE,
+    PRIMARY_SOURCE,
+    PRIMARY_TREE,
+    Directory,
+    NodeUpdate,
+    SiteUpdate,
+    compress_site_update,
+    encode_directory,
+)
 from relaytree.model.plan import Plan, Table, compute_parents, select_used_parents, sort_distinct
 from relaytree.model.plan_delta import PlanDelta, apply_delta, get_changed_keys, select_rows, view_route_words
 from relaytree.model.refusal import Refusal, Resource, describe_refusal
@@ -79,6 +89,17 @@ class UpdateBuilder:
         else:
             nodes.update(delta.rerouted_nodes)
         return nodes.union(*(self._site_nodes[site] for site in sites))
+
+    def list_path(self, channel: int, node: int) -> list[int]:
+        """Return the nodes of the primary route of `channel`, from its origin to `node`."""
+        plan, path = self.plan, list[int]()
+        while node < len(plan.topology.nodes) and channel < len(plan.topology.channels) and node not in path:
+            path.append(node)
+            site = plan.topology.nodes[node].site
+            tree, source = plan.routes[site, channel, [PRIMARY_TREE, PRIMARY_SOURCE]].tolist()
+            node = NO_NODE if tree == NO_NODE else int(plan.local_trees[site][tree, self._site_nodes[site].index(node)])
+            node = source if node == INGRESS else node
+        return path[::-1]
 
     def has_recent_epoch(self, epoch: int, epoch_hash: str) -> bool:
         """Return whether the plan is known to descend from `epoch` with `epoch_hash`."""

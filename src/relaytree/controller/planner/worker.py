@@ -32,7 +32,7 @@ from relaytree.model.reports import NodeReport
 from relaytree.model.topology import Topology
 from relaytree.planning.result import DrainProgress
 from relaytree.planning.settings import PlannerSettings
-from relaytree.runtime.process_control import ignore_group_signals, set_parent_death_signal
+from relaytree.runtime.process_control import ignore_group_signals, retain_freed_memory, set_parent_death_signal
 
 if TYPE_CHECKING:
     from relaytree.planning.engine import PlanningEngine
@@ -77,6 +77,7 @@ class WorkerState:
 
         self.settings = settings
         compile_kernels()
+        retain_freed_memory()
         reduce_garbage_collection()
 
     def apply_entries(self, entries: list[bytes], reports: ReportBatch | None = None) -> bool:

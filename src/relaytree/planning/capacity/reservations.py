@@ -7,6 +7,7 @@ A raise waits until the trunk and the sender's egress have capacity beside all u
 import math
 from collections.abc import Iterable
 from dataclasses import dataclass, field
+from functools import partial
 
 import numpy as np
 from numpy.typing import NDArray
@@ -244,6 +245,17 @@ def _create_rate_inputs(
     )
 
 
+@entry_kernel
+def _copy_rows(table: Indexes, rows: Positions, selection: Indexes, is_scatter: bool, positions: Positions) -> None:
+    """Copy `table[rows]` to `selection` at `positions`, or back. Unlike numpy's indexing, it runs in parallel."""
+    for position in positions:
+        source, target = table[rows[position]], selection[position]
+        if is_scatter:
+            source, target = target, source
+        for column in range(COLUMN_COUNT):
+            target[column] = source[column]
+
+
 def _grant_requests(network: Network, inputs: RateInputs, all_rows: Positions) -> Indexes:
     """Return each link's row of requests, within the capacities."""
     state, requests = network.state, np.empty((len(all_rows), COLUMN_COUNT), np.int32)
@@ -256,11 +268,13 @@ def _grant_requests(network: Network, inputs: RateInputs, all_rows: Positions) -
     is_full = sum(map_blocks(request_block, all_rows, _MIN_LINKS_PER_THREAD)) > MIN_FULL_UTILIZATION * capacities_kbps
     select_full_links(requests, is_full, is_selected := np.empty(len(requests), np.bool_))
     rows, rates_kbps = np.flatnonzero(is_selected), state.channels["rate_kbps"]
-    full_requests, min_channel_kbps = requests.take(rows, axis=0), rates_kbps.min(initial=np.inf, where=rates_kbps > 0)
+    min_channel_kbps = rates_kbps.min(initial=np.inf, where=rates_kbps > 0)
+    full_requests = np.empty((len(rows), COLUMN_COUNT), np.int32)
+    map_blocks(partial(_copy_rows, requests, rows, full_requests, False), all_rows[: len(rows)], _MIN_LINKS_PER_THREAD)
     capacities_kbps[~is_full] = np.inf
     divide_limits(full_requests, capacities_kbps, float(min_channel_kbps), np.zeros((3, len(is_full))))
     divide_raises(full_requests, state.ledger["reserved_kbps"][rows], capacities_kbps, np.zeros((3, len(is_full))))
-    requests[rows] = full_requests
+    map_blocks(partial(_copy_rows, requests, rows, full_requests, True), all_rows[: len(rows)], _MIN_LINKS_PER_THREAD)
     return requests
 
 

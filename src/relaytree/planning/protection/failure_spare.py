@@ -136,6 +136,7 @@ def list_failures(network: Network, branches: Records, has_trunk_cuts: bool) -> 
         cuts = len(sites) + np.minimum(state.hop_indexes[ends], state.hop_indexes[ends[::-1]])
         rows, failures = np.append(rows, trunk_rows), np.append(failures, cuts)
     offsets = np.append(0, np.cumsum(np.bincount(failures, minlength=len(sites))))
+    failures = failures.astype(np.min_scalar_type(len(offsets)))  # numpy sorts up to 16 bits in linear time.
     return offsets, rows[np.argsort(failures, kind="stable")].astype(np.int32)
 
 

@@ -18,8 +18,6 @@ from relaytree.planning.tables.network import Network
 # A channel whose sites have grown by this share and this number since its tree was solved gets a new tree.
 _SURGE_FRACTION, _MIN_SURGE_SITE_COUNT = 0.3, 2
 _MINIMUM_GAIN = 0.02
-# In a large network an epoch follows each step of a full plan, so a step there has several batches.
-_MAX_STEP_COUNT = 12
 # The sites of a smaller extension are placed without the rest of their tree, and do not see each other's load.
 _MIN_SITES_PER_ADDED_SITE = 4
 # A small network's share of moves would round to none.
@@ -30,7 +28,7 @@ _MOVE_LIMIT_SHARE = 0.95
 _INITIAL_MOVE_THRESHOLD, _MIN_MOVE_THRESHOLD, _MAX_MOVE_THRESHOLD = 0.1, 0.01, 2.0
 _THRESHOLD_GAIN = 0.3  # The exponent of the correction; at 0.5 the threshold oscillates.
 _SURGE_MOVE_THRESHOLD = 0.03
-_MIN_SURGE_STEP_SIZE = 16  # Channels.
+_MIN_SURGE_STEP_SIZE = 8  # Channels.
 # The headroom waits for a round of surges, so it has a limit on its branches, and this share of a pass's tree searches.
 # A move also needs capacity for both branches.
 _MAX_SURGE_SHARE, _SURGE_BRANCH_COUNTS, _SURGE_SEARCH_DIVISOR = 0.15, (1000, 600_000), 8
@@ -114,7 +112,7 @@ class Router:
         move_cost = self._compute_move_cost(_SURGE_MOVE_THRESHOLD)
         start_count = max(graph.start_count, len(channels) <= graph.search_count // _SURGE_SEARCH_DIVISOR)
         step_count = min(step_count, 1 + len(channels) // _MIN_SURGE_STEP_SIZE)
-        for step, step_channels in enumerate(np.array_split(channels, step_count)):
+        for step, step_channels in enumerate(channels[offset::step_count] for offset in range(step_count)):
             if step:
                 yield
             for batch in self._editor.iterate_batches(step_channels):
@@ -170,7 +168,7 @@ class Router:
             rows = rows[np.cumsum(records["rate_kbps"][rows]) > free_kbps]
             trees[rows] = batch.trees[rows]
 
-    def optimize_trees(self, channels: NDArray[Any], max_moved_fraction: float) -> Iterator[None]:
+    def optimize_trees(self, channels: NDArray[Any], max_moved_fraction: float, step_count: int) -> Iterator[None]:
         """Move branches to lower the bill, within the move limit. Yields after each step; admits every channel."""
         editor, records = self._editor, self._network.state.channels
         # Each of these arrays has a value for all branches and one for trunk branches.
@@ -206,7 +204,7 @@ class Router:
                 editor.admit_channels(batch.channels)
             self._resolver.route_around_full_resources(batch.channels)
             finished_count += len(batch.channels)
-            if finished_count >= len(channels) // _MAX_STEP_COUNT:
+            if finished_count >= len(channels) // step_count:
                 finished_count = 0
                 yield
         editor.moved_count += int(moved_counts[0])
