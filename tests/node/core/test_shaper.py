@@ -24,6 +24,7 @@ class AuditedConnection:
     def __init__(self, overhead_bytes: int = 0) -> None:
         self.now_s = self.write_duration_s = 0.0
         self.max_write_size, self.overhead_bytes = 1 << 30, overhead_bytes
+        self.buffered_size = 0
         self.data, self.auditor = bytearray(), ByteAuditor()
 
     def send_buffers(self, buffers):
@@ -35,6 +36,9 @@ class AuditedConnection:
 
     def compute_wire_size(self, size):
         return size + math.ceil(size / 16384) * self.overhead_bytes
+
+    def get_buffered_size(self):
+        return self.buffered_size
 
     def set_unsent_limit(self, size):
         pass
@@ -213,11 +217,13 @@ def test_requested_frames_are_sent_by_purpose_and_deadline_and_never_after_it():
     assert [FRAME_ROUTING_HEADER.unpack_from(frame)[-1] for frame in connection.get_frames()[1]] == expected_sequences
 
 
-def test_sender_that_was_stopped_on_a_full_socket_leaves_room_for_the_bytes_in_the_kernel():
+@pytest.mark.parametrize("buffered_size", [0, 50_000])
+def test_sender_that_was_stopped_on_a_full_socket_leaves_room_for_the_bytes_in_the_kernel(buffered_size):
     connection = AuditedConnection()
+    connection.buffered_size = buffered_size
     shaper, connection.max_write_size = create_shaper(connection, 16_000), 0
     shaper.queue.append(encode_frame(0, 1, 0, 1, 0, bytes(500_000)))
     flush_shaper(shaper, 0.0)
     connection.now_s, connection.max_write_size = 0.5, 1 << 30
     flush_shaper(shaper, connection.now_s)
-    assert 0 < len(connection.data) < shaper.bucket.capacity - 65536
+    assert 0 < len(connection.data) < shaper.bucket.capacity - 65536 - buffered_size

@@ -167,6 +167,9 @@ class Socket:
     def compute_wire_size(self, size: int) -> int:
         return size
 
+    def get_buffered_size(self) -> int:
+        return 0
+
     def set_unsent_limit(self, size: int) -> None:
         pass
 

@@ -153,6 +153,9 @@ class PlainConnection:
     def compute_wire_size(self, size: int) -> int:
         return size
 
+    def get_buffered_size(self) -> int:
+        return int(self.state.unsent_size)
+
     def set_unsent_limit(self, size: int) -> None:
         self.socket.setsockopt(socket.IPPROTO_TCP, TCP_NOTSENT_LOWAT, size)
 

@@ -60,6 +60,9 @@ class Connection(Protocol):
 
     def set_unsent_limit(self, size: int) -> None: ...
 
+    def get_buffered_size(self) -> int:
+        """Return the accepted bytes that have not reached the kernel."""
+
     def confirm_consumption(self, size: int) -> None:
         """Record that the peer's process has read the first `size` bytes that `send_buffers` accepted."""
 
@@ -100,7 +103,7 @@ class Shaper:
         self._is_inside_message = False  # The first item of the backlog is the rest of a partly sent message.
         self.replay_queue = ReplayQueue()  # Whoever adds a frame sets `has_backlog`.
         self._short_write_time_s = -math.inf  # When the connection last accepted less than it was given.
-        self._is_last_write_short = False
+        self._is_last_write_short, self._buffered_size = False, 0
         # While the socket is the limit: the balance if it had accepted the whole backlog.
         self._unblocked_bucket = TokenBucket(clock())
         self._unsent_limit = MIN_UNSENT_BYTES
@@ -292,6 +295,7 @@ class Shaper:
             self._short_write_time_s = -math.inf
         elif sent_size < size:
             self._short_write_time_s = now_s = self._clock()
+            self._buffered_size = connection.get_buffered_size()
             if not was_limited:
                 self._unblocked_bucket.refill_tokens(now_s)
                 self._unblocked_bucket.tokens = self.bucket.tokens - self.backlog_bytes
@@ -300,8 +304,8 @@ class Shaper:
         return sent_size == size
 
     def _limit_tokens(self) -> None:
-        """Leave room for what the kernel holds: its unsent limit, and one segment of `BURST_SIZE_BYTES`."""
-        ceiling = self.bucket.capacity - self._unsent_limit - BURST_SIZE_BYTES
+        """Leave room for the connection's buffer, the kernel's unsent limit, and one segment of `BURST_SIZE_BYTES`."""
+        ceiling = self.bucket.capacity - self._buffered_size - self._unsent_limit - BURST_SIZE_BYTES
         self.bucket.tokens = min(self.bucket.tokens, max(ceiling, MIN_FRAGMENT_BYTES))
 
     def _limit_reserve_bytes(self, size: float) -> float:
