@@ -11,6 +11,16 @@ import numpy as np
 
 from relaytree.jit.kernels import compile_function, compile_kernel
 from relaytree.node.io import native
+from relaytree.node.io.record_format import (
+    APPLICATION_DATA,
+    HANDSHAKE,
+    HEADER,
+    KEY_UPDATE,
+    MAX_PLAINTEXT_BYTES,
+    MAX_RECORDS_PER_KEY,
+    NONCE_BYTES,
+    TAG_BYTES,
+)
 
 # The names of the cipher and of the digest in libcrypto, and the size of the key.
 _CIPHER_SUITES = {
@@ -18,16 +28,12 @@ _CIPHER_SUITES = {
     "TLS_AES_256_GCM_SHA384": ("EVP_aes_256_gcm", "EVP_sha384", 32),
     "TLS_CHACHA20_POLY1305_SHA256": ("EVP_chacha20_poly1305", "EVP_sha256", 32),
 }
-MAX_RECORDS_PER_KEY = 1 << 23  # Section 5.5 allows 2^24.5 with AES-GCM.
-MAX_PLAINTEXT_BYTES = 1 << 14
-HEADER_BYTES, _TAG_BYTES, _NONCE_BYTES, _MAX_DIGEST_BYTES = 5, 16, 12, 64
-RECORD_OVERHEAD_BYTES = HEADER_BYTES + 1 + _TAG_BYTES
+HEADER_BYTES, _MAX_DIGEST_BYTES = HEADER.size, 64
+RECORD_OVERHEAD_BYTES = HEADER_BYTES + 1 + TAG_BYTES
 MAX_RECORD_BYTES = MAX_PLAINTEXT_BYTES + RECORD_OVERHEAD_BYTES
-# An inner plaintext ends with its content type.
-_HANDSHAKE, _APPLICATION_DATA = 22, 23
 _NEW_SESSION_TICKET = 4
-_KEY_UPDATE = (24, 0, 0, 1, 0, _HANDSHAKE)  # With update_not_requested.
-KEY_UPDATE_BYTES = HEADER_BYTES + len(_KEY_UPDATE) + _TAG_BYTES
+_KEY_UPDATE_PLAINTEXT = (*KEY_UPDATE, HANDSHAKE)
+KEY_UPDATE_BYTES = HEADER_BYTES + len(_KEY_UPDATE_PLAINTEXT) + TAG_BYTES
 _KEY_LABEL, _VECTOR_LABEL, _UPDATE_LABEL = (
     np.frombuffer(b"tls13 " + label, np.uint8) for label in (b"key", b"iv", b"traffic upd")
 )
@@ -38,8 +44,8 @@ TRAFFIC_KEY = np.dtype(
     [
         *((name, np.int64) for name in ("context", "digest", "key_size", "secret_size", "sequence", "max_sequence")),
         ("length", np.int32, (2,)),
-        ("vector", np.uint8, (_NONCE_BYTES,)),
-        ("nonce", np.uint8, (_NONCE_BYTES,)),
+        ("vector", np.uint8, (NONCE_BYTES,)),
+        ("nonce", np.uint8, (NONCE_BYTES,)),
         ("secret", np.uint8, (_MAX_DIGEST_BYTES,)),
         ("scratch", np.uint8, (2, _MAX_DIGEST_BYTES)),
     ],
@@ -79,7 +85,7 @@ def _derive_key(key: Any) -> None:
     """Section 7.3."""
     cipher_key = _expand_secret(key, _KEY_LABEL, key.key_size).ctypes.data
     _check_result(native.initialize_cipher(key.context, 0, 0, cipher_key, 0, _SAME_DIRECTION))
-    native.memmove(key.vector.ctypes.data, _expand_secret(key, _VECTOR_LABEL, _NONCE_BYTES).ctypes.data, _NONCE_BYTES)
+    native.memmove(key.vector.ctypes.data, _expand_secret(key, _VECTOR_LABEL, NONCE_BYTES).ctypes.data, NONCE_BYTES)
 
 
 @compile_function
@@ -99,8 +105,8 @@ def _process_bytes(key: Any, output_address: int, input_address: int, size: int)
 @compile_function
 def _start_record(key: Any, header_address: int) -> None:
     """Section 5.3. The header is the additional data."""
-    for index in range(_NONCE_BYTES):
-        key.nonce[index] = key.vector[index] ^ (key.sequence >> min(63, 8 * (_NONCE_BYTES - 1 - index)))
+    for index in range(NONCE_BYTES):
+        key.nonce[index] = key.vector[index] ^ (key.sequence >> min(63, 8 * (NONCE_BYTES - 1 - index)))
     key.sequence += 1
     _check_result(native.initialize_cipher(key.context, 0, 0, 0, key.nonce.ctypes.data, _SAME_DIRECTION))
     _process_bytes(key, 0, header_address, HEADER_BYTES)
@@ -110,7 +116,7 @@ def _start_record(key: Any, header_address: int) -> None:
 def _start_sealing(key: Any, record: Any) -> Any:
     """Write the header of a record that fills `record`. Return the address of its ciphertext."""
     size = len(record) - HEADER_BYTES
-    record[0], record[1], record[2], record[3], record[4] = _APPLICATION_DATA, 3, 3, size >> 8, size
+    record[0], record[1], record[2], record[3], record[4] = APPLICATION_DATA, 3, 3, size >> 8, size
     _start_record(key, record.ctypes.data)
     return native.get_array_address(record) + HEADER_BYTES
 
@@ -118,7 +124,7 @@ def _start_sealing(key: Any, record: Any) -> Any:
 @compile_function
 def _finish_sealing(key: Any, tag_address: int) -> None:
     _check_result(native.finish_cipher(key.context, tag_address, key.length.ctypes.data))
-    _check_result(native.control_cipher(key.context, _GET_TAG, _TAG_BYTES, tag_address))
+    _check_result(native.control_cipher(key.context, _GET_TAG, TAG_BYTES, tag_address))
 
 
 @compile_function
@@ -132,10 +138,10 @@ def seal_records(key: Any, vectors: Any, size: int, output: Any) -> tuple[int, i
     while sealed_size < size and offset + KEY_UPDATE_BYTES + MAX_RECORD_BYTES <= len(output):
         if key.sequence >= key.max_sequence:
             address = _start_sealing(key, output[offset : offset + KEY_UPDATE_BYTES])
-            for byte_index in range(len(_KEY_UPDATE)):
-                output[offset + HEADER_BYTES + byte_index] = _KEY_UPDATE[byte_index]
-            _process_bytes(key, address, address, len(_KEY_UPDATE))
-            _finish_sealing(key, address + len(_KEY_UPDATE))
+            for byte_index in range(len(_KEY_UPDATE_PLAINTEXT)):
+                output[offset + HEADER_BYTES + byte_index] = _KEY_UPDATE_PLAINTEXT[byte_index]
+            _process_bytes(key, address, address, len(_KEY_UPDATE_PLAINTEXT))
+            _finish_sealing(key, address + len(_KEY_UPDATE_PLAINTEXT))
             _update_key(key)
             offset += KEY_UPDATE_BYTES
         plaintext_size = min(size - sealed_size, MAX_PLAINTEXT_BYTES)
@@ -149,7 +155,7 @@ def seal_records(key: Any, vectors: Any, size: int, output: Any) -> tuple[int, i
             vectors[index, 0] += part_size
             vectors[index, 1] -= part_size
             index += vectors[index, 1] == 0
-        record[HEADER_BYTES + plaintext_size] = _APPLICATION_DATA
+        record[HEADER_BYTES + plaintext_size] = APPLICATION_DATA
         _process_bytes(key, address, address, 1)
         _finish_sealing(key, address + 1)
         offset += len(record)
@@ -159,9 +165,9 @@ def seal_records(key: Any, vectors: Any, size: int, output: Any) -> tuple[int, i
 
 @compile_function
 def _is_key_update(plaintext: Any) -> bool:
-    is_equal = len(plaintext) == len(_KEY_UPDATE)
-    for index in range(len(_KEY_UPDATE)):
-        is_equal = is_equal and plaintext[index] == _KEY_UPDATE[index]
+    is_equal = len(plaintext) == len(_KEY_UPDATE_PLAINTEXT)
+    for index in range(len(_KEY_UPDATE_PLAINTEXT)):
+        is_equal = is_equal and plaintext[index] == _KEY_UPDATE_PLAINTEXT[index]
     return is_equal
 
 
@@ -176,23 +182,23 @@ def open_records(key: Any, data: Any, output: Any) -> tuple[int, int]:
         raise ValueError("len(output) is less than len(data)")
     offset = output_size = 0
     while offset + HEADER_BYTES <= len(data):
-        size = (data[offset + 3] << 8 | data[offset + 4]) - _TAG_BYTES
+        size = (data[offset + 3] << 8 | data[offset + 4]) - TAG_BYTES
         if not 0 < size <= MAX_PLAINTEXT_BYTES + 1:
             return -1, output_size
-        end = offset + HEADER_BYTES + size + _TAG_BYTES
+        end = offset + HEADER_BYTES + size + TAG_BYTES
         if end > len(data):
             break
         address, plaintext = native.get_array_address(data) + offset, output[output_size : output_size + size]
         _start_record(key, address)
         _process_bytes(key, plaintext.ctypes.data, address + HEADER_BYTES, size)
-        _check_result(native.control_cipher(key.context, _SET_TAG, _TAG_BYTES, address + HEADER_BYTES + size))
+        _check_result(native.control_cipher(key.context, _SET_TAG, TAG_BYTES, address + HEADER_BYTES + size))
         if native.finish_cipher(key.context, key.scratch.ctypes.data, key.length.ctypes.data) != 1:
             return -1, output_size
-        if plaintext[-1] == _APPLICATION_DATA:
+        if plaintext[-1] == APPLICATION_DATA:
             output_size += size - 1
         elif _is_key_update(plaintext):
             _update_key(key)
-        elif plaintext[0] != _NEW_SESSION_TICKET or plaintext[-1] != _HANDSHAKE:
+        elif plaintext[0] != _NEW_SESSION_TICKET or plaintext[-1] != HANDSHAKE:
             return -1, output_size
         offset = end
     return offset, output_size

@@ -1,12 +1,23 @@
-"""The record protection of an established TLS 1.3 session (RFC 8446, section 5; sans-I/O)."""
+"""The record protection of a viewer's established TLS 1.3 session (RFC 8446, section 5; sans-I/O)."""
 
 import struct
 
 import msgspec
-from cryptography.exceptions import InvalidTag
 from cryptography.hazmat.primitives import hashes
 from cryptography.hazmat.primitives.ciphers.aead import AESGCM, ChaCha20Poly1305
 from cryptography.hazmat.primitives.kdf.hkdf import HKDFExpand
+
+from relaytree.node.io.record_format import (
+    ALERT,
+    APPLICATION_DATA,
+    HANDSHAKE,
+    HEADER,
+    KEY_UPDATE,
+    MAX_PLAINTEXT_BYTES,
+    MAX_RECORDS_PER_KEY,
+    NONCE_BYTES,
+    TAG_BYTES,
+)
 
 # In order of preference.
 CIPHER_SUITES: dict[str, tuple[type[AESGCM] | type[ChaCha20Poly1305], int, hashes.HashAlgorithm]] = {
@@ -14,21 +25,12 @@ CIPHER_SUITES: dict[str, tuple[type[AESGCM] | type[ChaCha20Poly1305], int, hashe
     "TLS_AES_256_GCM_SHA384": (AESGCM, 32, hashes.SHA384()),
     "TLS_CHACHA20_POLY1305_SHA256": (ChaCha20Poly1305, 32, hashes.SHA256()),
 }
-MAX_RECORDS_PER_KEY = 1 << 23  # Section 5.5 allows 2^24.5 with AES-GCM.
-HEADER = struct.Struct("!3sH")
-MAX_PLAINTEXT_BYTES = 1 << 14
 MAX_SPLIT_BYTES = 12 * MAX_PLAINTEXT_BYTES
-_TAG_SIZE_BYTES = 16
-_MAX_CIPHERTEXT_BYTES = MAX_PLAINTEXT_BYTES + 1 + _TAG_SIZE_BYTES
-_NONCE_SIZE_BYTES = 12
+_MAX_CIPHERTEXT_BYTES = MAX_PLAINTEXT_BYTES + 1 + TAG_BYTES
 _HEADER_PREFIX = b"\x17\x03\x03"
-# An inner plaintext ends with its content type.
-_ALERT, _HANDSHAKE, _APPLICATION_DATA = 21, 22, 23
-_KEY_UPDATE = bytes([24, 0, 0, 1, 0])  # With update_not_requested.
 _CLOSE_NOTIFY = bytes([1, 0])
-_NEW_SESSION_TICKET = 4
 
-KeyState = tuple[str, bytes, int]  # The arguments of a `RecordSealer` or `RecordOpener`.
+KeyState = tuple[str, bytes, int]  # The arguments of a `RecordSealer`.
 
 
 class PlainRecords(msgspec.Struct, gc=False):
@@ -50,28 +52,59 @@ _full_records = memoryview(
 _last_ciphertext = memoryview(bytearray(_MAX_CIPHERTEXT_BYTES))
 
 
-def split_records(data: bytes, content_type: int = _APPLICATION_DATA) -> PlainRecords:
+def split_records(data: bytes, content_type: int = APPLICATION_DATA) -> PlainRecords:
     """Requires that `data` has at most `MAX_SPLIT_BYTES`."""
     view, suffix, parts, start, end = memoryview(data), bytes((content_type,)), [], 0, 0
     while len(data) - start > MAX_PLAINTEXT_BYTES:
         ciphertext = _full_records[end + HEADER.size : end + _FULL_RECORD_BYTES]
         parts.append((b"".join((view[start : start + MAX_PLAINTEXT_BYTES], suffix)), _FULL_HEADER, ciphertext))
         start, end = start + MAX_PLAINTEXT_BYTES, end + _FULL_RECORD_BYTES
-    size = len(data) - start + 1 + _TAG_SIZE_BYTES
+    size = len(data) - start + 1 + TAG_BYTES
     header, ciphertext = HEADER.pack(_HEADER_PREFIX, size), _last_ciphertext[:size]
     parts.append((b"".join((view[start:], suffix)), header, ciphertext))
     buffers = (_full_records[:end], header, ciphertext) if end else (header, ciphertext)
     return PlainRecords(parts, buffers, end + HEADER.size + size)
 
 
-class _TrafficKey:
+class RecordSealer:
     """One direction of a session, whose next record has the number `sequence`."""
 
-    __slots__ = ("_cipher", "_cipher_suite", "_initialization_vector", "_secret", "_sequence")
+    __slots__ = ("_cipher", "_cipher_suite", "_initialization_vector", "_secret", "_sequence", "is_key_update_due")
+    split_records = staticmethod(split_records)  # For callers that import this module only for TLS.
 
     def __init__(self, cipher_suite: str, secret: bytes, sequence: int) -> None:
         self._cipher_suite, self._secret, self._sequence = cipher_suite, secret, sequence
+        self.is_key_update_due = False  # Also set it to answer the peer's KeyUpdate (section 4.6.3).
         self._derive_key()
+
+    def seal_records(self, records: PlainRecords) -> None:
+        """Fill `records.buffers`, which any sealer's next call overwrites. A due key update must precede this."""
+        cipher, vector, sequence = self._cipher, self._initialization_vector, self._sequence
+        for plaintext, header, ciphertext in records.parts:
+            cipher.encrypt_into((vector ^ sequence).to_bytes(NONCE_BYTES), plaintext, header, ciphertext)
+            sequence += 1
+        self._sequence = sequence
+        if sequence >= MAX_RECORDS_PER_KEY:
+            self.is_key_update_due = True
+
+    def seal_key_update(self) -> bytes:
+        output = self._seal_message(KEY_UPDATE, HANDSHAKE)
+        self._update_key()
+        self.is_key_update_due = False
+        return output
+
+    def seal_data(self, data: bytes) -> bytes:
+        output = self.seal_key_update() if self.is_key_update_due else b""
+        for start in range(0, len(data), MAX_SPLIT_BYTES):
+            output += self._seal_message(data[start : start + MAX_SPLIT_BYTES], APPLICATION_DATA)
+        return output
+
+    def seal_close_notify(self) -> bytes:
+        return self._seal_message(_CLOSE_NOTIFY, ALERT)
+
+    def _seal_message(self, data: bytes, content_type: int) -> bytes:
+        self.seal_records(records := split_records(data, content_type))
+        return b"".join(records.buffers)
 
     def _update_key(self) -> None:
         """Section 7.2."""
@@ -82,81 +115,10 @@ class _TrafficKey:
         """Section 7.3."""
         cipher_type, key_size_bytes, _ = CIPHER_SUITES[self._cipher_suite]
         self._cipher = cipher_type(self._expand_secret(b"key", key_size_bytes))
-        self._initialization_vector = int.from_bytes(self._expand_secret(b"iv", _NONCE_SIZE_BYTES))
+        self._initialization_vector = int.from_bytes(self._expand_secret(b"iv", NONCE_BYTES))
 
     def _expand_secret(self, label: bytes, size_bytes: int) -> bytes:
         """HKDF-Expand-Label of section 7.1, with an empty context."""
         label = b"tls13 " + label
         info = struct.pack("!HB", size_bytes, len(label)) + label + b"\0"
         return HKDFExpand(CIPHER_SUITES[self._cipher_suite][2], size_bytes, info).derive(self._secret)
-
-
-class RecordSealer(_TrafficKey):
-    __slots__ = ("is_key_update_due",)
-    split_records = staticmethod(split_records)  # For callers that import this module only for TLS.
-
-    def __init__(self, cipher_suite: str, secret: bytes, sequence: int) -> None:
-        super().__init__(cipher_suite, secret, sequence)
-        self.is_key_update_due = False  # Also set it to answer the peer's KeyUpdate (section 4.6.3).
-
-    def seal_records(self, records: PlainRecords) -> None:
-        """Fill `records.buffers`, which any sealer's next call overwrites. A due key update must precede this."""
-        cipher, vector, sequence = self._cipher, self._initialization_vector, self._sequence
-        for plaintext, header, ciphertext in records.parts:
-            cipher.encrypt_into((vector ^ sequence).to_bytes(_NONCE_SIZE_BYTES), plaintext, header, ciphertext)
-            sequence += 1
-        self._sequence = sequence
-        if sequence >= MAX_RECORDS_PER_KEY:
-            self.is_key_update_due = True
-
-    def seal_key_update(self) -> bytes:
-        output = self._seal_message(_KEY_UPDATE, _HANDSHAKE)
-        self._update_key()
-        self.is_key_update_due = False
-        return output
-
-    def seal_data(self, data: bytes) -> bytes:
-        output = self.seal_key_update() if self.is_key_update_due else b""
-        for start in range(0, len(data), MAX_SPLIT_BYTES):
-            output += self._seal_message(data[start : start + MAX_SPLIT_BYTES], _APPLICATION_DATA)
-        return output
-
-    def seal_close_notify(self) -> bytes:
-        return self._seal_message(_CLOSE_NOTIFY, _ALERT)
-
-    def _seal_message(self, data: bytes, content_type: int) -> bytes:
-        self.seal_records(records := split_records(data, content_type))
-        return b"".join(records.buffers)
-
-
-class RecordOpener(_TrafficKey):
-    """Reads the records of another node, which neither pads them nor requests a key update."""
-
-    __slots__ = ()
-
-    def open_records(self, data: memoryview, output: memoryview) -> tuple[int, int]:
-        """Decrypt the complete records of `data` into `output`, which is as large. Return the two sizes.
-
-        Raise `ConnectionError` at an alert or an invalid record. `output` is then not authentic.
-        """
-        offset = output_size = 0
-        while (start := offset + HEADER.size) <= len(data):
-            size = HEADER.unpack_from(data, offset)[1]
-            if not _TAG_SIZE_BYTES < size <= _MAX_CIPHERTEXT_BYTES:
-                raise ConnectionResetError(f"a TLS record has {size} bytes; expected at most {_MAX_CIPHERTEXT_BYTES}")
-            if start + size > len(data):
-                break
-            nonce = (self._initialization_vector ^ self._sequence).to_bytes(_NONCE_SIZE_BYTES)
-            plaintext = output[output_size : output_size + size - _TAG_SIZE_BYTES]
-            try:
-                self._cipher.decrypt_into(nonce, data[start : start + size], data[offset:start], plaintext)
-            except InvalidTag:
-                raise ConnectionResetError(f"TLS record {self._sequence} is not authentic") from None
-            offset, self._sequence = start + size, self._sequence + 1
-            if plaintext[-1] == _APPLICATION_DATA:
-                output_size += len(plaintext) - 1
-            elif plaintext[-1] == _HANDSHAKE and plaintext[:-1] == _KEY_UPDATE:
-                self._update_key()
-            elif (plaintext[0], plaintext[-1]) != (_NEW_SESSION_TICKET, _HANDSHAKE):
-                raise ConnectionResetError(f"a TLS record has the content type {plaintext[-1]}")
-        return offset, output_size

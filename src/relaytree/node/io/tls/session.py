@@ -11,12 +11,10 @@ from cryptography.exceptions import UnsupportedAlgorithm
 from cryptography.hazmat.primitives import serialization
 from OpenSSL import SSL
 
+from relaytree.node.io.record_format import HEADER, MAX_PLAINTEXT_BYTES
 from relaytree.node.io.tls.records import (
     CIPHER_SUITES,
-    HEADER,
-    MAX_PLAINTEXT_BYTES,
     KeyState,
-    RecordOpener,
     RecordSealer,
 )
 
@@ -79,8 +77,9 @@ class TlsSession:
         """The first `data` that fills a record also sets `sealer`, if the session allows that."""
         output = b""
         if not self._has_tried_takeover and len(data) >= MAX_PLAINTEXT_BYTES:
-            output, data = self._encrypt_in_openssl(data[:MAX_PLAINTEXT_BYTES]), data[MAX_PLAINTEXT_BYTES:]
-            self.sealer, self._has_tried_takeover = self._create_sealer(), True
+            plaintext, data = data[:MAX_PLAINTEXT_BYTES], data[MAX_PLAINTEXT_BYTES:]
+            output = self._encrypt_in_openssl(plaintext)
+            self.sealer, self._has_tried_takeover = self._create_sealer(plaintext), True
         if self.sealer is not None:
             return output + self.sealer.seal_data(data)
         return output + self._encrypt_in_openssl(data)
@@ -113,17 +112,15 @@ class TlsSession:
             raise ConnectionResetError(f"the TLS session has ended: {error!r}") from error
         return self._take_output()
 
-    def _create_sealer(self) -> RecordSealer | None:
+    def _create_sealer(self, last_plaintext: bytes) -> RecordSealer | None:
         """Return None with TLS 1.2, if OpenSSL has updated its key, or if the peer has negotiated smaller records."""
         secret, cipher_suite = self._secrets.get(_SECRET_LABELS[self._is_server]), self._connection.get_cipher_name()
         if secret is None or cipher_suite not in CIPHER_SUITES:
             return None
-        record, opener = memoryview(self._last_record), RecordOpener(cipher_suite, secret, self._record_count - 1)
-        self._last_record = b""
-        with contextlib.suppress(ConnectionError):  # The last record proves the key, the sequence number and the size.
-            if opener.open_records(record, memoryview(bytearray(len(record))))[1] == MAX_PLAINTEXT_BYTES:
-                return RecordSealer(cipher_suite, secret, self._record_count)
-        return None
+        sealer = RecordSealer(cipher_suite, secret, self._record_count - 1)
+        record, self._last_record = self._last_record, b""
+        # An equal record proves the key, the sequence number and the size. The copy is never sent.
+        return sealer if sealer.seal_data(last_plaintext) == record else None
 
     def _take_output(self) -> bytes:
         output = b""
