@@ -10,13 +10,13 @@ The interpreter was 40% of a relay's time, but spread over reading, parsing, que
 
 | option | evidence | chosen |
 | --- | --- | --- |
-| one flat Python loop | A prototype gained 14 to 24%, and reached 1.95 times nginx on `edge`. It cannot encrypt on several cores. | no |
+| one flat Python loop | A prototype gained 14% on `edge` and 24% on `gateway`, and reached 1.95 times nginx on `edge`. It cannot encrypt on several cores. | no |
 | three numba calls per poll, from the event loop | below | yes |
 | threads that own their links permanently, with command and event rings | The prototype forwards while Python holds the GIL. But the shaper's policy, the backlog and the replay queue would all need commands, and heartbeats a lease. Not built. | no |
 | threads that share one poll's writes | No queue follows a bucket, no frame outlives its poll, and a hung event loop sends nothing. The event loop waits for the slowest write. | yes |
 | loading numba only once a node is busy | It would save 0.85 s at each start. But the import would hold the GIL when the node can least afford it, and both paths would have to exist. Not built. | no |
 
-I skipped separate gains in Python. Three earlier passes had left [nothing above 3%](node-hot-path.md), and the compiled path replaces that code.
+I skipped separate gains in Python. Three earlier passes had [taken most of them](node-hot-path.md), and the compiled path replaces that code.
 
 ## Design
 
@@ -30,7 +30,7 @@ I skipped separate gains in Python. Three earlier passes had left [nothing above
 - **Entry points skip numba's dispatch,** which took 1 µs for six arrays and 2.6 µs for six `array.array` objects. The routing kernel has 19 arguments.
 - **Links use the system's libcrypto,** because `cryptography` exports no cipher function. Here OpenSSL 3.0 seals 30 Gbit/s and `AESGCM` 26, with its
   call overhead. On a Xeon with VAES they reached 19 and 39, so such a machine needs OpenSSL 3.1 or later for its full speed. Viewers keep
-  `AESGCM`: the call is 0.9 of a record's 5 µs, which does not repay numba in every worker. So sealing and the key schedule exist twice; the tests open each with the other.
+  `AESGCM`: the call is 0.9 of a record's 5 µs, which does not repay numba in every worker. So sealing and the key schedule exist twice; both are tested against the standard library.
 
 ## Each change by itself
 

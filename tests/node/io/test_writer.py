@@ -58,6 +58,10 @@ def read_exactly(receiver: socket.socket, size: int) -> bytes:
     return data
 
 
+def count_helpers() -> int:
+    return sum(thread.name == "writer" for thread in threading.enumerate())
+
+
 def test_large_write_refers_to_the_pages_of_the_arena(link):
     """The hazard that the other tests rely on."""
     (sender, receiver), view = link, store_data(ReceiveArena(), bytes(MIN_SPLICE_SIZE))
@@ -143,7 +147,7 @@ def test_write_is_not_attempted_after_its_deadline(link):
 def test_helper_threads_keep_every_stream_intact(monkeypatch, cipher_suite):
     monkeypatch.setattr(record_kernels, "MAX_RECORDS_PER_KEY", 50)
     arena, reader, generator, data = ReceiveArena(), Reader(), random.Random(1), random.randbytes(BLOCK_SIZE)
-    view, thread_count = store_data(arena, data), threading.active_count()
+    view = store_data(arena, data)
     with contextlib.ExitStack() as stack:
         batch_writer, links = stack.enter_context(contextlib.closing(BatchWriter(RangeTable(), 4))), []
         for _ in range(24):
@@ -164,5 +168,5 @@ def test_helper_threads_keep_every_stream_intact(monkeypatch, cipher_suite):
                     received_data += reader.read_bytes(receiver)
                     assert not reader.closed_items
                 assert size > 0 and received_data == data[start : start + size]
-        assert threading.active_count() == thread_count + 3
-    assert threading.active_count() == thread_count
+        assert count_helpers() == 3
+    assert count_helpers() == 0
