@@ -285,7 +285,8 @@ class ControlClient:
         self._urgent_report_timer = None
         budget, now_s = self._urgent_report_budget, self._loop.time()
         budget.consume_tokens(now_s, self._send_report(is_snapshot=False))
-        self._next_urgent_report_time_s = now_s + max(MIN_URGENT_REPORT_INTERVAL_S, budget.compute_wait_s(1))
+        interval_s = max(MIN_URGENT_REPORT_INTERVAL_S, budget.compute_wait_s(1), self._pool.host_delay_s)
+        self._next_urgent_report_time_s = now_s + interval_s
 
     def _send_report(self, is_snapshot: bool) -> bool:
         """Send a report to each frontend that expects reports, unless nothing changed; return whether it was sent."""
@@ -329,6 +330,8 @@ class ControlClient:
         elif peer < self.get_node_count():
             # A probe round must not wait for the longer timeout of a routine check.
             if (key := (peer, probe.timeout_s)) not in self._peer_probes:
-                self._peer_probes[key] = self._tasks.create_task(self._node.probe_peer(peer, probe.timeout_s))
+                # A failure counts toward a verdict, and both ends of the probe may wait for a CPU.
+                timeout_s = probe.timeout_s + 2 * self._pool.host_delay_s
+                self._peer_probes[key] = self._tasks.create_task(self._node.probe_peer(peer, timeout_s))
                 self._loop.call_later(PROBE_SHARING_DURATION_S, self._peer_probes.pop, key)
             self._tasks.create_task(await_result(self._peer_probes[key]))

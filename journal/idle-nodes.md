@@ -1,0 +1,45 @@
+# What a lightly loaded node costs
+
+## Problem
+
+All 1,216 nodes on one host with 32 vCPUs have about 1.5% of a core each. At 5a5796e, 2,600 pairs at 5 frames a second collapsed the host.
+
+## Method
+
+The *whole network* is curlew with a share of its pairs, a fiftieth of the bitrate and 5 frames a second. A *slice* has the same
+proportions with 60 or 120 edges, on 4 vCPUs. CPU time and wake-ups are from `/proc/PID/schedstat`, and shares from `SIGPROF` samples in
+every node. Other work ran on the host throughout, so a figure varies by about 15% between runs. Each row is one run unless stated.
+
+A node's caches and TLB are cold at each wake-up. A Python call then takes 3 to 10 µs, and a wake-up 260 to 450 µs. The same code costs about
+1.4 times as much in the whole network as in a slice. So the cost is the number of events times the calls that each makes.
+
+| share of an edge's CPU time, 60-edge slice with 3 pairs an edge | before | with deadlines |
+| --- | ---: | ---: |
+| periodic checks | 31% | 7% |
+| heartbeats, in and out | 10% | 15% |
+| reports; of which reading the available memory | 6%; 3% | 8%; 3% |
+| control messages and their TLS | 3% | 5% |
+| **all, % of a core** | **2.1** | **1.2** |
+| wake-ups a second | 61 | 45 |
+
+In a collapsed network, tunnel requests and pings between nodes were 20%, retried subscriptions 25%, and reconnections to frontends up to 17%.
+
+## Changes
+
+| change | its own gain |
+| --- | --- |
+| Each part of a check returns its deadline; sparse links need no check at 20 Hz | the table above |
+| Control timeouts grow with the wait for a CPU, and neighbors are asked one by one | The whole network at a share of 0.004 went from 9% to 100% of frames live. Before, six emulators ran out of descriptors. The first of these runs began beside more foreign load. |
+| An epoch that does not affect a node goes with its next acknowledgement | By count: 2 messages a second instead of up to 5, and no wake-up of their own. Not timed alone. |
+| One heartbeat a second on a sparse link, instead of one before nearly every frame | Their share fell from 15% to 6%. |
+| A ping every 2.5 s on a sparse link | By count: pings and their answers were a quarter of all events. Not timed alone. |
+| The available memory is read every 10 s while much is left | 3% |
+
+Links with video keep their cadence of 50 ms and their heartbeats. A first version gave them exact deadlines, and sent a heartbeat only after
+110 ms of silence. That took 30 ms from the margin of a suspicion, and five fault tests failed, one of them on hosts that run once in 100 ms.
+
+## What failed
+
+- **Huge pages for the heap.** Half of a slice's nodes collapsed 12 MiB each: 415, 338 and 293 µs a wake-up, against 423, 355 and 310. That is 2 to 5%.
+- **A report only after an epoch that lowers a limit.** A repair behind a full trunk then ended a stream. Any change of a node's links is reported again.
+- **Counting pauses to find sparse links.** The heartbeats that fill a pause hide it. The channels' declared frame rates decide instead.
