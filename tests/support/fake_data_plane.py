@@ -21,6 +21,7 @@ from relaytree.node.interface import RECORD_OFFSET, ChannelListener, HistoryOutl
 from relaytree.node.origin_clocks import OriginClocks
 from relaytree.node.requests import get_unready_reason
 from relaytree.node.server import NodeApi
+from relaytree.node.timing import RETRY_GRACE_S
 from relaytree.node.workers.pool import WorkerPool
 from relaytree.runtime.authorization import Authorizer
 from relaytree.runtime.config import hash_token
@@ -99,6 +100,9 @@ class FakeDataPlane:
 
     def admit_channel(self, channel: int) -> Refusal | None:
         return self.cpu_refusal
+
+    def get_retry_grace_s(self) -> float:
+        return RETRY_GRACE_S
 
     def record_deferrable_work(self, duration_s: float) -> None:
         """The test sets `overload`."""

@@ -257,6 +257,9 @@ class DataPlane(Protocol):
     def admit_channel(self, channel: int) -> Refusal | None:
         """Return why the node has no CPU time to join `channel`. Call this once for each request, before watching."""
 
+    def get_retry_grace_s(self) -> float:
+        """Return how long a channel stays watched after a refusal, so that a retry continues its join or repair."""
+
     def get_present_overload(self) -> Refusal | None:
         """Like `get_overload` without a channel, but without a recent shortage that may have ended."""
 

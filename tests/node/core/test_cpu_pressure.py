@@ -29,7 +29,7 @@ class Host:
     [
         (9, 0.001, 0.9, 0.8, 100),  # A long path, on a host with time.
         (9, 0.006, 0.3, 0.1, 100),  # Other programs keep the host busy, and frames have slack.
-        (1, 0.100, 2.0, 0.1, 100),
+        (1, 0.020, 2.0, 0.1, 100),
         (2, 0.010, 0.7, 0.1, 0),
         (9, 0.012, 0.3, 0.1, 0),
         (2, 0.040, 0.0, 0.1, 0),

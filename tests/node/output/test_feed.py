@@ -13,10 +13,11 @@ from relaytree.model.origin_assignment import EPOCH_SHIFT
 from relaytree.model.records import RECORD_HEADER, LatePayload
 from relaytree.model.refusal import Refusal
 from relaytree.node.core.streams.admission import ADMISSION_TIMEOUT_S
-from relaytree.node.core.streams.feed import RETRY_GRACE_S, ChannelFeed
+from relaytree.node.core.streams.feed import ChannelFeed
 from relaytree.node.core.streams.ordering import Gap
 from relaytree.node.core.streams.viewer import Viewer
 from relaytree.node.interface import RECORD_OFFSET
+from relaytree.node.timing import RETRY_GRACE_S
 from tests.support.fake_data_plane import FakeDataPlane, create_frame
 
 FRAME_INTERVAL_S = 0.04

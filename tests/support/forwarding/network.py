@@ -321,7 +321,7 @@ class ConnectionAttempt:
         network, target = self._network, self._target.node
         if self._is_finished or self._target.resume_time_s == math.inf:
             return
-        if process.core.links.outgoing.reserve_handshake_bytes(target, self._epoch, CHALLENGE_SIZE):
+        if process.core.links.outgoing.reserve_handshake_bytes(target, self._epoch, CHALLENGE_SIZE) == 0:
             self._answer_target(partial(self._finish_attempt, process))
         else:
             network.schedule(network.now_s + HANDSHAKE_POLL_INTERVAL_S, process, partial(self._send_challenge, process))

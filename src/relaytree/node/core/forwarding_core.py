@@ -35,6 +35,7 @@ from relaytree.node.interface import Buffer, ChannelListener, FrameFilter, Frame
 from relaytree.node.origin_clocks import OriginClocks
 from relaytree.node.timing import (
     ADMISSION_TIMEOUT_S,
+    AVOIDANCE_DURATION_S,
     CHECK_INTERVAL_S,
     HEARTBEAT_INTERVAL_S,
     JOIN_REPORT_DELAY_S,
@@ -42,6 +43,7 @@ from relaytree.node.timing import (
     PARENT_TIMEOUT_S,
     PAUSE_RECOVERY_TIMEOUT_S,
     REPAIR_DURATION_S,
+    RETRY_GRACE_S,
     STALL_TIMEOUT_S,
 )
 
@@ -243,10 +245,15 @@ class ForwardingCore:
 
     def admit_channel(self, channel: int) -> Refusal | None:
         node = self.state
-        if (state := node.channels.get(channel)) is not None and (state.is_healthy or state.route.loss_time_s):
-            return None
+        if (state := node.channels.get(channel)) is not None:
+            is_joining = state.viewers.watcher and node.clock() < state.viewers.watch_time_s + AVOIDANCE_DURATION_S
+            if state.is_healthy or is_joining or missing_frames.is_frame_missing(state, OPEN_END):
+                return None
         refusal = node.overload.cpu.admit_join(node.clock())
         return None if refusal is None or node.has_high_priority(channel) else refusal
+
+    def get_retry_grace_s(self) -> float:
+        return RETRY_GRACE_S + self.state.overload.cpu.round_trip_delay_s
 
     def get_present_overload(self) -> Refusal | None:
         return self.state.overload.get_refusal(self.state.clock())

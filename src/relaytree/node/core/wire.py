@@ -117,6 +117,7 @@ class Subscribe(Message, tag=1):
     has_takeover: bool = False  # The child's catch-up includes a retained GOP; see `KeepaliveKind.TAKEOVER`.
     follows_shed_repair: bool = False  # This join may use the failure spare, as that repair did.
     is_admission_probe: bool = False  # The parent may end it if another child's link lags.
+    is_host_contended: bool = False  # The child limits its own joins, so a saturated parent need not waste this one.
 
 
 class UpdateDemand(Message, tag=2):

@@ -13,6 +13,7 @@ import structlog
 
 from relaytree.model.addresses import split_address
 from relaytree.model.errors import OperationError
+from relaytree.model.node_plan import NodeUpdate
 from relaytree.model.refusal import Refusal
 from relaytree.model.reports import NodeReport
 from relaytree.node.core.forwarding_core import ForwardingCore
@@ -48,7 +49,7 @@ if TYPE_CHECKING:
 CONNECT_TIMEOUT_S = 1.0  # In addition to the predicted round trips.
 ACCEPT_TIMEOUT_S = 5.0
 MAX_PENDING_HANDSHAKE_COUNT = 1024
-HANDSHAKE_POLL_INTERVAL_S = 0.005
+MIN_HANDSHAKE_WAIT_S = 0.005
 _MAX_UNAUTHENTICATED_SHARE = 0.2  # Of the time, for connections that send no valid hello.
 
 _logger = structlog.get_logger()
@@ -68,6 +69,7 @@ class NetworkNode(ForwardingCore):
         self._tasks: set[asyncio.Task[None]] = set()
         self._pending_handshakes: dict[socket.socket, asyncio.Task[None]] = {}  # Oldest first.
         self._accept_budget = CpuBudget(_MAX_UNAUTHENTICATED_SHARE)
+        self._epoch_adoption = asyncio.Event()
         self._refusing_peers: set[int] = set()
         self._viewer_load: ViewerLoad | None = None
         self._congestion_control: bytes | None = None  # The system's default, unless the listener has it.
@@ -95,6 +97,11 @@ class NetworkNode(ForwardingCore):
 
     def is_peer_refusing(self, node: int) -> bool:
         return node in self._refusing_peers
+
+    def apply_update(self, update: NodeUpdate) -> None:
+        super().apply_update(update)
+        self._epoch_adoption.set()
+        self._epoch_adoption.clear()
 
     def admit_channel(self, channel: int) -> Refusal | None:
         self._poller.measure_load(time.monotonic())  # A node without channels has no polls.
@@ -141,6 +148,7 @@ class NetworkNode(ForwardingCore):
 
     def connect_to_source(self, source: int, epoch: int) -> None:
         timeout_s = CONNECT_TIMEOUT_S + 2 * self.state.incoming_links[source].answer_delay_s
+        timeout_s += self.state.overload.cpu.round_trip_delay_s
         self._start_task(self._connect_link(source, epoch, timeout_s))
 
     def join_frame(self, header: bytes, payload: Buffer) -> Buffer:
@@ -263,10 +271,15 @@ class NetworkNode(ForwardingCore):
             return False
 
         async def write_within_reservation(data: bytes) -> None:
-            while not self.links.outgoing.reserve_handshake_bytes(hello.target, hello.epoch, len(data)):
-                await asyncio.sleep(HANDSHAKE_POLL_INTERVAL_S)
+            while wait_s := self.links.outgoing.reserve_handshake_bytes(hello.target, hello.epoch, len(data)):
+                await self._wait_for_epoch(wait_s)
             await connection.write_all(data)
 
+        while not self.links.outgoing.can_accept_target(hello.target, hello.epoch):
+            await self._wait_for_epoch(ACCEPT_TIMEOUT_S)
+            with contextlib.suppress(BlockingIOError):
+                connection.socket.recv(1)
+                return False  # The target has timed out, and its next attempt needs the link's tokens.
         await write_within_reservation(hello.padding + exchange.create_challenge())
         exchange.verify_proof(await connection.read_exactly(handshake.PROOF_SIZE))
         if self._credentials is not None:
@@ -282,6 +295,11 @@ class NetworkNode(ForwardingCore):
                 self._start_task(self._keep_bbr_in_startup())
             self._paced_sockets[link] = connection.socket
         return link is not None
+
+    async def _wait_for_epoch(self, timeout_s: float) -> None:
+        with contextlib.suppress(TimeoutError):
+            async with asyncio.timeout(min(max(timeout_s, MIN_HANDSHAKE_WAIT_S), ACCEPT_TIMEOUT_S)):
+                await self._epoch_adoption.wait()
 
     async def _keep_bbr_in_startup(self) -> None:
         """A link's reservation, and no estimate below it, limits how quickly its rate can rise."""

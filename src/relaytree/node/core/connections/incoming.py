@@ -80,6 +80,7 @@ class IncomingLinkManager:
             node.report_callback()
         self._disconnect_source(link)
         delay_s = min(MAX_RETRY_DELAY_S, CHECK_INTERVAL_S * 2 ** min(link.failure_count, 8))
+        delay_s += node.overload.cpu.round_trip_delay_s * bool(link.failure_count)
         link.failure_count += 1
         self.reconnect_times_s[link] = node.clock() + delay_s * node.generator.uniform(0.75, 1.25)
 

@@ -53,15 +53,15 @@ class OutgoingLinkManager:
         link = self._node.outgoing_links.get(target)
         return not self._node.await_epoch(epoch) and link is not None and link.row.limit_kbps > 0
 
-    def reserve_handshake_bytes(self, target: int, epoch: int, size: int) -> bool:
-        """Charge `size` bytes to the link, and return True, if `can_accept_target` holds and it has the tokens."""
+    def reserve_handshake_bytes(self, target: int, epoch: int, size: int) -> float:
+        """Charge `size` bytes to the link and return 0, or return how long that takes without another epoch."""
         if not self.can_accept_target(target, epoch):
-            return False
+            return math.inf
         shaper = self._node.outgoing_links[target].shaper
         if shaper.bucket.refill_tokens(self._node.clock()) < size:
-            return False
+            return shaper.bucket.compute_wait_s(size)
         shaper.charge_bytes(size)
-        return True
+        return 0.0
 
     def attach_target(self, target: int, epoch: int, connection: Connection) -> OutgoingLink | None:
         """Take an authenticated connection. Return the link, or None if the connection is closed."""

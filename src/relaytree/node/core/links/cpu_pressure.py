@@ -5,7 +5,7 @@ contended host is *saturated* if the waits are long, or if frames have used most
 a host see that at once, and none knows how many others admit joins. So after a refusal, the rate of joins starts low.
 
 state       joins         ends when
-free        unlimited     two consecutive samples are saturated
+free        unlimited     two consecutive samples are saturated, or one has very long waits
 saturated   refused       one sample is not; the node is then free unless it has refused a join
 recovering  rate-limited  the rate, which doubles in each sample without contention, is high; or one sample is saturated
 """
@@ -62,6 +62,11 @@ class CpuPressure:
         """Up to this delay, a late message or a stall says nothing about a link or a parent."""
         return _LONGEST_WAIT_FACTOR * self.wait_s if self.is_host_contended else 0.0
 
+    @property
+    def round_trip_delay_s(self) -> float:
+        """What contention can add to a request and its answer. An earlier retry would only repeat the work."""
+        return min(2 * self.host_delay_s, RECOVERY_BOUND_S)
+
     def record_sample(
         self, times: CpuTimes, measure_delay_share: Callable[[], float], channel_count: int, now_s: float
     ) -> None:
@@ -77,8 +82,9 @@ class CpuPressure:
         self._lasting_wait_s += _SMOOTHING_FACTOR * (min(self.wait_s, _MAX_WAIT_S) - self._lasting_wait_s)
         self._lasting_wait_s *= channel_count > 0
         if self._is_sample_saturated():
-            # One sample is no evidence, because the repairs of a failure or the start of a process can fill it.
-            if now_s < self._sign_end_s or self._join_rate < math.inf:
+            # One sample is rarely evidence, because the repairs of a failure or the start of a process can fill it.
+            is_severe = self.wait_s > _MAX_WAIT_S and channel_count > 0 and interval_s < PARENT_TIMEOUT_S
+            if is_severe or now_s < self._sign_end_s or self._join_rate < math.inf:
                 self._saturation_end_s = now_s + RECOVERY_BOUND_S
             self._sign_end_s = now_s + RECOVERY_BOUND_S
         else:

@@ -30,7 +30,6 @@ from relaytree.node.timing import (
     LATE_REFUSAL_DELAY_S,
     LONG_PATH_TIMEOUT_S,
     OUTAGE_TIMEOUT_S,
-    RETRY_GRACE_S,
     STALL_TIMEOUT_S,
     SUSPICION_TIMEOUT_S,
 )
@@ -492,7 +491,7 @@ class ChannelFeed:
     def _close_viewer(self, viewer: Viewer, refusal: Refusal) -> None:
         viewer.sink.close(refusal)
         if refusal.reason in ("capacity", "unreachable"):
-            self._grace_end_s = self._clock.get_time_s() + RETRY_GRACE_S
+            self._grace_end_s = self._clock.get_time_s() + self._data_plane.get_retry_grace_s()
         self.remove_viewer(viewer)
 
 

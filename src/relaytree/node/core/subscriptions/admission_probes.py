@@ -51,7 +51,9 @@ def check_admission(
         return check_replay(node, channel, link, rate_kbps, now_s)
     if kind is RequestKind.MOVE and (channel.admission_state or _would_disturb_probe(node, link, rate_kbps, now_s)):
         return describe_probe(node)
-    if (refusal := node.overload.cpu.get_refusal(now_s)) is not None and not node.has_high_priority(channel.index):
+    # On a saturated host, `ForwardingCore.admit_channel` limits the joins, and those that it admits are completed.
+    is_cpu_short = kind is RequestKind.MOVE or node.overload.cpu.is_core_full(now_s)
+    if is_cpu_short and (refusal := node.overload.cpu.get_refusal(now_s)) and not node.has_high_priority(channel.index):
         return refusal
     for estimator in _list_estimators(node, link, kind, now_s):
         if not estimator.can_add_load(rate_kbps, now_s) or _is_probe_premature(node, estimator, rate_kbps, now_s):

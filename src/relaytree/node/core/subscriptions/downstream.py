@@ -231,7 +231,7 @@ class DownstreamManager:
             self._send_refusal(link, request.channel, request.subscription_id, refusal)
             return None
         load = compute_channel_load(node.plan.get_descriptor(request.channel))
-        if (refusal := self._check_overload(request.channel, load[0], kind)) is not None:
+        if (refusal := self._check_overload(request, load[0], kind)) is not None:
             self._send_refusal(link, request.channel, request.subscription_id, refusal, is_overload=True)
             return None
         follows_shed_repair = isinstance(request, Subscribe) and request.follows_shed_repair
@@ -263,10 +263,13 @@ class DownstreamManager:
         node.mark_changed(channel)
         return downstream
 
-    def _check_overload(self, channel: int, rate_kbps: float, kind: RequestKind) -> Refusal | None:
-        overload, now_s = self._node.overload, self._node.clock()
+    def _check_overload(self, request: Prepare | Subscribe, rate_kbps: float, kind: RequestKind) -> Refusal | None:
+        node, overload, now_s = self._node, self._node.overload, self._node.clock()
         if kind is not RequestKind.REPAIR and (refusal := overload.cpu.get_refusal(now_s)) is not None:
-            return None if kind is RequestKind.JOIN and self._node.has_high_priority(channel) else refusal
+            is_limited = isinstance(request, Subscribe) and request.is_host_contended
+            is_exempt = (is_limited and not overload.cpu.is_core_full(now_s)) or node.has_high_priority(request.channel)
+            if kind is RequestKind.MOVE or not is_exempt:
+                return refusal
         if kind is RequestKind.MOVE and now_s < overload.ingress_limit_time_s + AVOIDANCE_DURATION_S:
             return overload.describe_ingress_shortage()
         if kind is RequestKind.JOIN and not overload.egress.can_add_load(rate_kbps, now_s):

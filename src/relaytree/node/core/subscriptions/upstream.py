@@ -396,7 +396,9 @@ class UpstreamManager:
         route.tried_parents.clear()
         route.retry_time_s, route.retry_count = 0.0, 0
         if channel.is_healthy and route.move_parent == route.parents[0]:  # Epochs may be a few ms apart.
-            route.retry_time_s = route.move_time_s + timing.MIN_RETRY_DELAY_S
+            route.retry_time_s = (
+                route.move_time_s + timing.MIN_RETRY_DELAY_S + self._node.overload.cpu.round_trip_delay_s
+            )
         self._node.mark_changed(channel)
 
     def update_upstreams(self, channel: Channel, now_s: float) -> PathState:
@@ -805,6 +807,8 @@ class UpstreamManager:
 
     def _schedule_retry(self, channel: Channel, now_s: float, max_delay_s: float) -> None:
         delay_s = min(max_delay_s, timing.MIN_RETRY_DELAY_S * 2 ** min(channel.route.retry_count, 16))
+        if not missing_frames.is_frame_missing(channel, OPEN_END):
+            delay_s = max(delay_s, self._node.overload.cpu.round_trip_delay_s)
         channel.route.retry_time_s = now_s + delay_s * self._node.generator.uniform(0.75, 1.25)
         channel.route.retry_count += 1
 
@@ -864,6 +868,7 @@ class UpstreamManager:
         upstream.is_behind_origin = channel.is_behind_origin
         subscribe.next_sequence, subscribe.has_takeover = _find_next_sequence(upstream), channel.catch_up.has_takeover
         subscribe.next_offset = frames.get_forwarded_size(channel) if subscribe.next_sequence else 0
+        subscribe.is_host_contended = self._node.overload.cpu.is_host_contended
         subscribe.is_admission_probe = bool(upstream.admission_state)
         subscribe.follows_shed_repair = upstream.kind is RequestKind.JOIN and self._has_shed_repair(channel)
         self._node.send_to_parent(upstream.link, subscribe)
