@@ -43,3 +43,6 @@ Links with video keep their cadence of 50 ms and their heartbeats. A first versi
 - **Huge pages for the heap.** Half of a slice's nodes collapsed 12 MiB each: 415, 338 and 293 µs a wake-up, against 423, 355 and 310. That is 2 to 5%.
 - **A report only after an epoch that lowers a limit.** A repair behind a full trunk then ended a stream. Any change of a node's links is reported again.
 - **Counting pauses to find sparse links.** The heartbeats that fill a pause hide it. The channels' declared frame rates decide instead.
+- **Sleeping through the tick**, as an origin does, so that control messages and timers share its wake-up and no timer is set. A 120-edge slice switched every 4 s:
+  1.32, 1.25, 1.39 and 1.42% of a core with timers, and 1.15, 1.36, 1.27 and 1.41% with sleeps. The end of a sleep is a wake-up too.
+- **`SCHED_BATCH`**, in the same run and with sleeps: 1.12, 1.43 and 1.41%.
