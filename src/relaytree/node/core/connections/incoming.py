@@ -317,7 +317,8 @@ class IncomingLinkManager:
                 continue
             suspicion_time_s = link.receive_time_s + link.extra_silence_s + timeout_s if expects_data else math.inf
             is_settled = link.extra_silence_s and suspicion_time_s >= now_s and not link.is_source_slow
-            ping_time_s = link.ping_time_s + (SPARSE_PING_DELAY_S if is_settled and _is_ping_optional(link) else 0.0)
+            is_ping_optional = is_settled and (is_host_contended or _is_ping_optional(link))
+            ping_time_s = link.ping_time_s + (SPARSE_PING_DELAY_S if is_ping_optional else 0.0)
             if suspicion_time_s < now_s or ping_time_s <= now_s + (_PING_ADVANCE_S if is_settled else 0.0):
                 if is_settled:
                     link.ping_time_s = now_s

@@ -7,7 +7,7 @@ a host see that at once, and none knows how many others admit joins. So after a 
 state       joins         ends when
 free        unlimited     two consecutive samples are saturated, or one has very long waits
 saturated   refused       one sample is not; the node is then free unless it has refused a join
-recovering  rate-limited  the rate, which doubles in each sample without contention, is high; or one sample is saturated
+recovering  rate-limited  the rate, which multiplies in each uncontended sample, is high; or one sample is saturated
 """
 
 import math
@@ -22,8 +22,8 @@ MAX_UTILIZATION = 0.9
 SAMPLE_INTERVAL_S = RECOVERY_BOUND_S / 4
 # Of the mean wait in one sample. A host with one busy process for each core causes less than the first.
 _CONTENDED_WAIT_S, _MAX_WAIT_S = 0.003, 0.025
-# Of its moving average while the node has channels: when free, and when recovering.
-_MAX_LASTING_WAIT_S, _MAX_RECOVERING_WAIT_S = 0.008, 0.005
+# Of its moving average while the node has channels: when free; when recovering; and above `_MAX_DELAY_SHARE`.
+_MAX_LASTING_WAIT_S, _MAX_RECOVERING_WAIT_S, _MAX_DELAYING_WAIT_S = 0.008, 0.005, 0.004
 _SMOOTHING_FACTOR = 0.2
 _LONGEST_WAIT_FACTOR = 40  # The scheduler delays a process in proportion to its work, as for an epoch.
 _MAX_DELAY_SHARE = 0.6
@@ -123,14 +123,16 @@ class CpuPressure:
 
     def _is_sample_saturated(self) -> bool:
         max_lasting_wait_s = _MAX_LASTING_WAIT_S if self._join_rate == math.inf else _MAX_RECOVERING_WAIT_S
-        is_wait_long = self.wait_s > _MAX_WAIT_S or self._lasting_wait_s > max_lasting_wait_s
-        return self.is_host_contended and (is_wait_long or self.delay_share > _MAX_DELAY_SHARE)
+        if self.delay_share > _MAX_DELAY_SHARE:
+            max_lasting_wait_s = _MAX_DELAYING_WAIT_S
+        return self.is_host_contended and (self.wait_s > _MAX_WAIT_S or self._lasting_wait_s > max_lasting_wait_s)
 
     def _raise_join_rate(self, interval_s: float) -> None:
         if self._join_rate == math.inf:
             return
         if not self.is_host_contended and self._lasting_wait_s < _MAX_RECOVERING_WAIT_S:
-            self._join_rate *= math.pow(2, interval_s / SAMPLE_INTERVAL_S)
+            factor = 4 if self._lasting_wait_s < _CONTENDED_WAIT_S else 2
+            self._join_rate *= math.pow(factor, interval_s / SAMPLE_INTERVAL_S)
         self._join_tokens = min(self._join_tokens, 1.0) + self._join_rate * min(interval_s, RECOVERY_BOUND_S)
         if self._join_rate > _MAX_JOIN_RATE:
             self._join_rate = math.inf
