@@ -38,6 +38,9 @@ In a collapsed network, tunnel requests and pings between nodes were 20%, retrie
 Links with video keep their cadence of 50 ms and their heartbeats. A first version gave them exact deadlines, and sent a heartbeat only after
 110 ms of silence. That took 30 ms from the margin of a suspicion, and five fault tests failed, one of them on hosts that run once in 100 ms.
 
+The search draws no channel under 25 frames a second. So the outage schedules ran with 5 and 8 frames a second, on 310 new seeds: 14 failed with these changes,
+and 16 with sparse links and checks as before. All 14 fail in both, by a late first frame or a slow heal.
+
 ## What failed
 
 - **Huge pages for the heap.** Half of a slice's nodes collapsed 12 MiB each: 415, 338 and 293 µs a wake-up, against 423, 355 and 310. That is 2 to 5%.
