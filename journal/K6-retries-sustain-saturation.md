@@ -53,4 +53,6 @@ The table has the time from the heal until 95% of the frames were live, with the
 
 **Remains.** All joins start at the epoch of the heal. They can saturate the host again, so that channels are shed, and probes fail across working trunks.
 
-**Tests.** `tests/controller/test_saturated_nodes.py`, `tests/planning/test_saturated_hosts.py`.
+**Tests.** `tests/controller/test_saturated_nodes.py`, `tests/node/core/test_retry_budget.py`.
+
+The partial fix was replaced by [the shortage rule](shortage-rule.md).
