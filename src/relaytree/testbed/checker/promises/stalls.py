@@ -8,6 +8,7 @@ from relaytree.testbed.checker.obligations import find_obligation
 from relaytree.testbed.checker.promises.answers import RESOURCE_REASONS
 from relaytree.testbed.checker.streams import Pair, Stream
 from relaytree.testbed.checker.timelines.faults import RECOVERY_LIMIT_S, Outage
+from relaytree.testbed.checker.timelines.subscriptions import Subscription
 from relaytree.testbed.checker.violations import Kind, Violation
 
 # The reading of "as soon as it resumes".
@@ -96,12 +97,20 @@ def check_interruption(stream: Stream) -> Iterator[Violation]:
 
 
 def _may_be_preempted(pair: Pair, time_s: float) -> bool:
-    """Return whether a channel with a higher priority got a new branch around `time_s`."""
-    channels = pair.observations.topology.channels
+    """Return whether a higher priority got a new branch around `time_s`, on a sender or trunk of the pair's path."""
+    topology, timeline = pair.observations.topology, pair.observations.subscriptions
+
+    def list_resources(subscription: Subscription) -> list[int | tuple[int, int]]:
+        sites = topology.nodes[subscription.parent].site, topology.nodes[subscription.child].site
+        return [subscription.parent] if sites[0] == sites[1] else [subscription.parent, sites]
+
+    path = timeline.select_upstream(pair.channel, pair.edge, time_s - RECOVERY_LIMIT_S, time_s)
+    resources = {resource for subscription in path for resource in list_resources(subscription)}
     return any(
-        channels[subscription.channel].priority > channels[pair.channel].priority
+        topology.channels[subscription.channel].priority > topology.channels[pair.channel].priority
         and abs(subscription.grant_time_s - time_s) <= RECOVERY_LIMIT_S
-        for subscription in pair.observations.subscriptions.subscriptions
+        and not resources.isdisjoint(list_resources(subscription))
+        for subscription in timeline.subscriptions
     )
 
 
