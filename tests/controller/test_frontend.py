@@ -3,6 +3,7 @@
 import asyncio
 import dataclasses
 import random
+import time
 from contextlib import suppress
 
 import msgspec
@@ -11,6 +12,7 @@ import pytest
 
 from relaytree.controller.report_table import ReportTable, compute_current_demand
 from relaytree.model.control_messages import (
+    REPORT_INTERVAL_S,
     DelayReport,
     EntryChunk,
     Heartbeat,
@@ -231,3 +233,19 @@ async def test_malformed_input_closes_only_its_own_connection(leader):
     await leader.control_plane.wait_for_adoption(leader.plan.epoch)
     assert list(node.adoption_times_s) == [1, 2]
     assert loop_errors == []
+
+
+async def test_node_whose_reports_exceed_the_budget_sends_only_periodic_ones(leader):
+    node = await leader.start_edge()
+    node.blocked_channels = list(range(CHANNEL_COUNT)) * 6
+    for viewer_count in (1, 2):  # The second report follows the acknowledgement of the first.
+        node.set_viewer_count(0, viewer_count)
+        await wait_until(lambda expected=viewer_count: leader.get_viewer_count() == expected)
+    first_sequence, start_time_s = leader.reports.reports[EDGE].sequence, time.monotonic()
+    for viewer_count in range(3, 23):
+        node.set_viewer_count(0, viewer_count)
+        node.request_report()
+        await asyncio.sleep(0.05)
+    await wait_until(lambda: leader.get_viewer_count() == viewer_count)
+    report_count = leader.reports.reports[EDGE].sequence - first_sequence
+    assert report_count <= 3 + (time.monotonic() - start_time_s) / REPORT_INTERVAL_S

@@ -79,6 +79,12 @@ def compute_current_demand(reports: Collection[SequencedReport]) -> DemandRows:
     return DemandRows(*(column[rows] for column in demand))
 
 
+def count_report_entries(state: NodeReport) -> int:
+    """Return a measure of the size of `state`: the number of indexes in the fields that an overload makes long."""
+    channel_count = len(state.blocked_channels) + len(state.detoured_channels) + len(state.unserved_channels)
+    return channel_count + 2 * len(state.detour_parents) + 4 * len(state.rate_requests)
+
+
 def find_report_error(report: SequencedReport, node: int, topology: Topology) -> str | None:
     """Return why the planner must not receive this report from `node`, or None if it is valid."""
     state, counts = report.state, report.viewer_counts

@@ -68,6 +68,7 @@ class DelayReport(_Message):
 class Acknowledgement(_Message):
     has_leader: bool  # The frontend is in contact with a planner that leads.
     is_cut_off: bool = False  # A planner leads, but the frontend reaches only its followers.
+    is_throttled: bool = False  # Large reports exceed the frontend's budget, so the node's next one is a periodic one.
 
 
 class ReportRequest(_Message):

@@ -7,6 +7,7 @@ from typing import Protocol
 import structlog
 
 from relaytree.controller.clock import StallAwareClock
+from relaytree.controller.report_table import count_report_entries
 from relaytree.controller.timing import (
     CUT_OFF_TIMEOUT_S,
     FOLLOWER_FALLBACK_TIMEOUT_S,
@@ -162,7 +163,5 @@ def _split_reports(reports: list[SequencedReport]) -> list[list[SequencedReport]
             batches.append([])
             size_bytes = 0
         batches[-1].append(report)
-        channel_count = len(report.state.blocked_channels) + len(report.state.detoured_channels)
-        channel_count += len(report.state.unserved_channels) + 2 * len(report.state.detour_parents)
-        size_bytes += _REPORT_OVERHEAD_BYTES + len(report.viewer_counts) + 3 * channel_count
+        size_bytes += _REPORT_OVERHEAD_BYTES + len(report.viewer_counts) + 3 * count_report_entries(report.state)
     return batches

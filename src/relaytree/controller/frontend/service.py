@@ -8,12 +8,13 @@ from collections.abc import Awaitable, Callable
 from dataclasses import dataclass
 from functools import partial
 
+import msgspec
 import structlog
 
 from relaytree.controller.clock import StallAwareClock
 from relaytree.controller.frontend.distributor import Distributor, NodeSession
 from relaytree.controller.frontend.planner_link import PlannerLink
-from relaytree.controller.report_table import ReportTable, find_report_error, restrict_report
+from relaytree.controller.report_table import ReportTable, count_report_entries, find_report_error, restrict_report
 from relaytree.controller.timing import BATCH_DELAY_S, DISCONNECTION_TIMEOUT_S, PING_TIMEOUT_S, TICK_INTERVAL_S
 from relaytree.model.confirmation_messages import Confirmation, ConfirmationRequest
 from relaytree.model.control_messages import (
@@ -40,12 +41,17 @@ from relaytree.model.credentials import Credential, SignedCredentials, has_later
 from relaytree.model.delay_histogram import add_histograms
 from relaytree.model.lost_epochs import EpochSkip
 from relaytree.model.plan_delta import PlanDelta, PlanDeltaError
+from relaytree.model.reports import NodeReport
+from relaytree.model.token_bucket import TokenBucket
 from relaytree.runtime.config import Endpoint
 from relaytree.runtime.confirmations import EpochConfirmations
 from relaytree.runtime.messages import HANDSHAKE_TIMEOUT_S, MessageConnection, MessageError, encode_message
 
 ConnectPlanner = Callable[[Endpoint, float], Awaitable[MessageConnection[PlannerMessage]]]
 _OWN_REQUESTER_NAME = ""  # In a `ConfirmationBatch`. No node has this name.
+
+# Reports with more entries than the first value share a budget, whose burst holds the reports after a site's loss.
+_MAX_SMALL_REPORT_ENTRY_COUNT, _MAX_REPORT_ENTRY_COUNT, _REPORT_ENTRIES_PER_S = 32, 100_000, 50_000
 
 _logger = structlog.get_logger()
 
@@ -65,7 +71,9 @@ class Frontend:
         self.confirmations = EpochConfirmations(self.get_epoch)
         self.confirmations.send_request = partial(self._request_confirmation, _OWN_REQUESTER_NAME)
         self.has_leader = self._is_cut_off = False
-        self._encoded_acknowledgement = encode_message(Acknowledgement(has_leader=False))
+        self._set_acknowledgement(Acknowledgement(has_leader=False))
+        self._report_budget = TokenBucket(0.0, _MAX_REPORT_ENTRY_COUNT)
+        self._report_budget.rate = _REPORT_ENTRIES_PER_S
         self.credentials: tuple[Credential, ...] | None = None  # The latest that were saved; None without an epoch.
         self._node_credentials: tuple[Credential, ...] = ()  # The latest that nodes have returned.
         self.is_signed_by_planner: Callable[[SignedCredentials], bool] = lambda _signed: False
@@ -109,7 +117,7 @@ class Frontend:
             self._remove_session(self._sessions[name])
         self._sessions[name] = session
         try:
-            connection.send_encoded(self._encoded_acknowledgement)
+            connection.send_encoded(self._encoded_acknowledgements[False])
             self._admit_session(session)
             while True:
                 message = await connection.receive()
@@ -177,7 +185,8 @@ class Frontend:
             if isinstance(message, SequencedReport):
                 self._handle_report(session, message)
             self.distributor.handle_request(session)
-            session.connection.send_encoded(self._encoded_acknowledgement)
+            is_throttled = isinstance(message, SequencedReport) and not self._charge_report(session, message.state)
+            session.connection.send_encoded(self._encoded_acknowledgements[is_throttled])
         elif isinstance(message, ProbeResult):
             self._handle_probe_result(session, message)
         elif isinstance(message, ConfirmationRequest):
@@ -215,6 +224,20 @@ class Frontend:
             self.distributor.waiting_nodes.discard(node)
         if session.connection.peer.role == "origin":  # A failover or a switchover may wait for the report.
             self._schedule_flush()
+
+    def _charge_report(self, session: NodeSession, state: NodeReport) -> bool:
+        """Return whether the budget allows the node further urgent reports."""
+        entry_count = count_report_entries(state)
+        if entry_count <= _MAX_SMALL_REPORT_ENTRY_COUNT or session.connection.peer.role == "origin":
+            return True
+        is_allowed = self._report_budget.refill_tokens(self._now_s) >= entry_count
+        self._report_budget.tokens -= entry_count * is_allowed
+        return is_allowed
+
+    def _set_acknowledgement(self, acknowledgement: Acknowledgement) -> None:
+        """Encode it without and with `is_throttled`."""
+        throttled = msgspec.structs.replace(acknowledgement, is_throttled=True)
+        self._encoded_acknowledgements = encode_message(acknowledgement), encode_message(throttled)
 
     async def _close_silent_sessions(self) -> None:
         while True:
@@ -320,8 +343,7 @@ class Frontend:
             link.set_epochs_required(any(map(link.is_following, silent_links)))
         was_cut_off = self._is_cut_off
         self._is_cut_off = any(link.is_cut_off_leader(other, now_s) for link in self.links for other in self.links)
-        acknowledgement = Acknowledgement(self.has_leader and not self._is_cut_off, self._is_cut_off)
-        self._encoded_acknowledgement = encode_message(acknowledgement)
+        self._set_acknowledgement(Acknowledgement(self.has_leader and not self._is_cut_off, self._is_cut_off))
         if self._is_cut_off and not was_cut_off:  # An idle node would get its next acknowledgement up to 1 s later.
             for session in self.distributor.sessions.values():
                 if session.epoch is not None:

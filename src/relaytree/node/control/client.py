@@ -277,7 +277,7 @@ class ControlClient:
                 self._pool.send_request(session, _ENCODED_HEARTBEAT)
 
     def _schedule_urgent_report(self) -> None:
-        if self._urgent_report_timer is None:
+        if self._urgent_report_timer is None and not any(session.is_throttled for session in self._pool.get_sessions()):
             time_s = max(self._loop.time(), self._next_urgent_report_time_s)
             self._urgent_report_timer = self._loop.call_at(time_s, self._send_urgent_report)
 

@@ -62,7 +62,7 @@ class Session:
     def __init__(self, connection: MessageConnection[MessageToNode], route: Route) -> None:
         self.connection, self.route = connection, route
         self.has_leader = False
-        self.is_cut_off = False  # As in `Acknowledgement`.
+        self.is_cut_off = self.is_throttled = False  # As in `Acknowledgement`.
         self.is_rotated = False  # It works, and ends so that another frontend is tried.
         self.is_reporting = False  # The frontend asked for reports.
         self.request_times_s: deque[float] = deque()  # Of the unacknowledged requests.
@@ -343,6 +343,7 @@ class SessionPool:
         if not session.request_times_s:
             session.cancel_response_timer()
         session.has_leader, session.is_cut_off = acknowledgement.has_leader, acknowledgement.is_cut_off
+        session.is_throttled = acknowledgement.is_throttled
         for request, excluded_site in self._route_requests.items():
             is_excluded = isinstance(session.route, Endpoint) and session.route.site == excluded_site
             if session.has_leader and not is_excluded and not request.done():

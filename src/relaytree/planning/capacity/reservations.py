@@ -8,6 +8,7 @@ import math
 from collections.abc import Iterable
 from dataclasses import dataclass, field
 from functools import partial
+from itertools import chain
 
 import numpy as np
 from numpy.typing import NDArray
@@ -211,8 +212,9 @@ def _select_join_resources(network: Network) -> tuple[NDArray[np.bool_], NDArray
 
 def tabulate_rates(network: Network, rates_kbps: ReportedRates) -> Floats:
     link_rates_kbps = np.zeros(network.link_count)
-    for source, by_target in rates_kbps.items():
-        link_rates_kbps[network.state.link_indexes[source, list(by_target)]] = list(by_target.values())
+    sources = np.repeat(np.fromiter(rates_kbps, np.intp), [len(by_target) for by_target in rates_kbps.values()])
+    rows = network.state.link_indexes[sources, np.fromiter(chain(*rates_kbps.values()), np.intp)]
+    link_rates_kbps[rows] = np.fromiter(chain(*map(dict.values, rates_kbps.values())), np.float64)
     return link_rates_kbps
 
 

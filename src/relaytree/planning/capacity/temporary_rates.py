@@ -96,7 +96,7 @@ class TemporaryRates:
         hop_prices, rows = np.nan_to_num(state.hops["price"], posinf=0.0), state.link_indexes[sources, targets]
         ledger, prices = state.ledger[rows], hop_prices[links["hop"][rows]]
         branch_cost = float(np.median(state.channels["rate_kbps"]) * prices.max())
-        lease_bill = float(hop_prices[links["hop"]] @ state.ledger["lease_kbps"][: len(links)])
+        lease_bill = _sum_costs(hop_prices[links["hop"]], state.ledger["lease_kbps"][: len(links)])
         standing_bill = max(lease_bill, _MIN_BRANCH_COUNT * branch_cost)
         limits_kbps, old_viewer_kbps = np.zeros((len(keys), _SPECULATIVE_COLUMN + 1)), np.zeros(len(keys))
         limits_kbps[keys.searchsorted(requests[:, 0])] = requests[:, 1:]
@@ -110,7 +110,7 @@ class TemporaryRates:
         unreleased_kbps = ledger["reserved_kbps"] - ledger["lease_kbps"] - granted_kbps[:, _STREAM_COLUMNS].sum(axis=1)
         viewer_kbps = np.minimum(old_viewer_kbps, unreleased_kbps).clip(granted_kbps[:, _VIEWER_COLUMNS].sum(axis=1))
         self._viewer_keys, self._viewer_kbps = keys[viewer_kbps > 0], viewer_kbps[viewer_kbps > 0]
-        self._viewer_share = float(prices @ viewer_kbps) / standing_bill if standing_bill else 0.0
+        self._viewer_share = _sum_costs(prices, viewer_kbps) / standing_bill if standing_bill else 0.0
         extra_kbps = granted_kbps.sum(axis=1)
         columns = np.array([sources, targets, ledger["lease_kbps"] + extra_kbps], np.int64)[:, extra_kbps > 0]
         grants: dict[int, dict[int, int]] = {}
@@ -122,7 +122,7 @@ class TemporaryRates:
         """Lower `rates_kbps` to the budget of running streams, like `_limit_viewer_rates`."""
         budget = max(STREAM_SHARE, (_MAX_STREAM_DEBT_S - self._stream_debt_s) / _GRANT_DURATION_S) * bill
         for column in _STREAM_COLUMNS:
-            if (cost := float(prices @ rates_kbps[:, column])) > budget:
+            if (cost := _sum_costs(prices, rates_kbps[:, column])) > budget:
                 rates_kbps[:, column] *= budget / cost
             self._stream_share += min(cost, budget) / bill if bill else 0.0
             budget -= min(cost, budget)
@@ -132,9 +132,14 @@ class TemporaryRates:
         granted_cost = 0.0
         for purpose, max_debt_s in _MAX_DEBTS_S.items():
             budget = max(0.0, (max_debt_s - self._debt_s) / _GRANT_DURATION_S * bill - granted_cost)
-            if (cost := float(prices @ rates_kbps[:, purpose])) > budget:
+            if (cost := _sum_costs(prices, rates_kbps[:, purpose])) > budget:
                 rates_kbps[:, purpose] *= budget / cost
             granted_cost += min(cost, budget)
+
+
+def _sum_costs(prices: NDArray[np.float64], rates_kbps: NDArray[np.float64]) -> float:
+    """A long dot product would wake BLAS's threads, which takes up to 30 ms on a busy machine."""
+    return float((prices * rates_kbps).sum())
 
 
 def _limit_speculative_rates(network: Network, rows: NDArray[np.intp], rates_kbps: NDArray[np.float64]) -> None:
