@@ -224,7 +224,9 @@ def run_benchmark(
 
     def has_all_pairs(status: dict) -> bool:
         statistics = status.get("statistics")
-        return bool(statistics) and statistics["pair_count"] - statistics["refused_pair_count"] >= pair_count
+        if not statistics or statistics["pending_channel_count"]:
+            return False
+        return statistics["pair_count"] - statistics["refused_pair_count"] >= pair_count
 
     with tempfile.TemporaryDirectory(prefix="control-plane-") as directory, ExitStack() as stack:
         control_plane = ControlPlane(Path(directory), scenario, frontend_count, host, stack)

@@ -157,7 +157,7 @@ def main(
     while clock.now_s < duration_s:
         now_s, inputs = clock.now_s, worker.PlanningInputs()
         while joins and joins[-1][0] <= now_s:
-            waiting_joins.append(joins[-1][0])
+            waiting_joins.append(joins[-1][::2])
             nodes.add_blocked_join(*joins.pop()[1:])
         if load is Load.FAILURES and now_s >= next_failure_s:
             failure_times_s += [] if lost_nodes else [next_failure_s]
@@ -185,12 +185,16 @@ def main(
             clock.now_s += min(delay_s, BATCH_DELAY_S)
             continue
         clock.now_s += save_s
-        times_s["blocked join"] += [clock.now_s - time_s for time_s in waiting_joins]
+        is_pending = state.engine._planner.demand.has_toggled_pairs
+        times_s["blocked join"] += [
+            clock.now_s - time_s for time_s, channel in waiting_joins if not is_pending[channel]
+        ]
         times_s["repair"] += [clock.now_s - time_s for time_s in failure_times_s]
-        waiting_joins, failure_times_s = [], []
+        waiting_joins, failure_times_s = [join for join in waiting_joins if is_pending[join[1]]], []
         bills.append(compute_bill(scenario.topology, state.plan.links).total)
         max_refusal_count = max(max_refusal_count, statistics["refused_pair_count"])
         is_served = now_s > COLD_START_DURATION_S and not statistics["refused_pair_count"]
+        is_served &= not statistics["pending_channel_count"]
         served_s = np.fmin(served_s, clock.now_s) if is_served and not len(state.engine.withheld_refusals) else served_s
     for name, values_s in sorted(times_s.items()):
         if values_s:

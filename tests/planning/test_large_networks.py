@@ -4,6 +4,7 @@ from dataclasses import replace
 from itertools import pairwise
 from unittest import mock
 
+import msgspec
 import numpy as np
 import pytest
 
@@ -20,6 +21,7 @@ from relaytree.planning.routing.congestion import CongestionResolver
 from relaytree.planning.tables import network, route_tables
 from relaytree.planning.tables.state import STALE
 from relaytree.testbed.builtin_scenarios import load_scenario
+from tests.support.plan_validation import validate_plan
 from tests.support.planning import EngineDriver, create_channel, create_topology, create_trunk
 
 
@@ -192,3 +194,19 @@ def test_chain_of_sites_with_deep_local_trees_is_served() -> None:
     topology = create_topology([30] * 6, trunks, [create_channel(delay_bound_ms=130)], egress_mbps)
     driver = EngineDriver(topology, [(0, edge) for edge in range(1, 181)])
     assert driver.settle(0).served_pairs == driver.pairs
+
+
+def test_channels_above_the_limit_of_an_epoch_take_turns_by_priority(monkeypatch: pytest.MonkeyPatch) -> None:
+    monkeypatch.setattr(engine, "_MAX_SERVED_CHANNEL_COUNT", 2)
+    channels = [*map(create_channel, range(4)), msgspec.structs.replace(create_channel(4), priority=1)]
+    driver = EngineDriver(create_topology([3], [create_trunk(0, 1)], channels))
+    driver.settle()
+    driver.set_viewers([(channel, 1) for channel in range(5)], 1, is_blocked=True)
+    statistics = driver.engine.compute_plan(driver.now_s).statistics
+    assert (statistics.pending_channel_count, statistics.refused_pair_count) == (3, 0)
+    validate_plan(driver.plan, [(0, 1), (4, 1)])
+    driver.set_viewers([(0, 2)], 1)
+    driver.engine.compute_plan(driver.now_s + 0.05)
+    validate_plan(driver.plan, [(1, 1), (2, 1)])
+    driver.now_s += 0.05
+    assert driver.settle(0.5).served_pairs == driver.pairs

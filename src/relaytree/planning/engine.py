@@ -68,6 +68,8 @@ _SURGE_STEP_COUNT = 10  # Of a round in a network that sizes its headroom in the
 _RENEWAL_GROWTH_FRACTION = 0.25
 _RENEWAL_MOVED_FRACTION = 0.02  # Or if surges have moved this share of them.
 _REPAIR_DURATION_S = 2.0  # After a change of availability, running streams replay what they have missed.
+# An epoch serves the new viewers of this many channels. In a cold start, origins and repairs wait for each epoch.
+_MAX_SERVED_CHANNEL_COUNT = 6000
 _MAX_CLOCK_DRIFT_S = 0.5
 _MAX_REFUSAL_ERROR = 0.1  # Of the available rate, as a share of the required one.
 _RECENT_EPOCH_COUNT = 8  # More than are saved until a node's acknowledgement arrives.
@@ -561,7 +563,7 @@ class PlanningEngine:
         if not self._is_started and (self.plan.epoch > 0 or not planner.demand.site_viewers.any()):
             # Nothing is known about which sites have been idle.
             planner.demand.last_viewer_times_s[:] = now_s
-        self._is_started = True
+        max_channel_count, self._is_started = _MAX_SERVED_CHANNEL_COUNT if self._is_started else None, True
         self._update_events(now_s)
         has_released_overlaps = self._moves.release_overlaps(planner.network, now_s)
         planner.pin_relays(self._find_unreported_nodes())
@@ -570,7 +572,9 @@ class PlanningEngine:
             planner.descriptors.adopt_pending()
         self._update_availability(now_s)
         planner.descriptors.adopt_pending()
-        planner.serve_changed_demand()
+        planner.serve_changed_demand(max_channel_count)
+        if planner.demand.has_toggled_pairs.any():
+            self._schedule.add_cause(Cause.BLOCKED)
         planner.descriptors.restore_declarations(is_retry_due=Cause.INTERVAL in causes)
         self._update_origins(causes, now_s)
         if has_released_overlaps or (Cause.DEMAND in causes and Cause.BLOCKED not in causes):
@@ -798,6 +802,7 @@ class PlanningEngine:
             trunk_branch_count=int(state.channels["trunk_branch_count"].sum()),
             moved_branch_count=editor.moved_count,
             moved_trunk_branch_count=editor.moved_trunk_count,
+            pending_channel_count=int(np.count_nonzero(planner.demand.has_toggled_pairs)),
         )
         editor.moved_count = editor.moved_trunk_count = 0
         rerouted_nodes, state.nodes["is_rerouted"] = np.flatnonzero(state.nodes["is_rerouted"]), False

@@ -271,10 +271,10 @@ class Planner:
                 self._update_roles(self._rank_trunks(), is_optimizing)
             self.editor.complete_routes(update_join_relays(self.network, self.graph))
 
-    def serve_changed_demand(self) -> None:
+    def serve_changed_demand(self, max_channel_count: int | None = None) -> None:
         self.demand.record_growth(self.editor.now_s)
         deque(self._iterate_lanes(is_full_plan=False), maxlen=0)
-        channels, is_incremental = self.demand.pop_changed_channels()
+        channels, is_incremental = self.demand.pop_changed_channels(max_channel_count)
         self.events.serve_after_events(
             channels, lambda: self.router.serve_channels(channels, is_incremental=is_incremental)
         )

@@ -22,6 +22,7 @@ class PlanStatistics(msgspec.Struct, frozen=True):
     trunk_branch_count: int
     moved_branch_count: int  # Branches that carry frames and whose primary parent changed.
     moved_trunk_branch_count: int
+    pending_channel_count: int = 0  # Their latest joins and departures are left to the next epochs.
 
 
 class DrainProgress(msgspec.Struct, frozen=True):

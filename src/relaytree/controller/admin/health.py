@@ -25,7 +25,7 @@ from relaytree.controller.admin.problem_checks import (
 from relaytree.controller.admin.problems import Finding, Health, ProblemKind, ProblemTable
 from relaytree.controller.planner.replica import PlannerReplica
 from relaytree.controller.report_table import compute_current_demand
-from relaytree.model.control_messages import REPORT_INTERVAL_S
+from relaytree.model.control_messages import REPORT_INTERVAL_S, SequencedReport
 from relaytree.model.delay_histogram import compute_percentile_ms
 from relaytree.model.plan import Plan, check_members, compute_pair_keys, find_refused_pairs
 from relaytree.model.reports import NodeReport
@@ -43,6 +43,8 @@ _UNSERVED_WINDOW_SAMPLE_COUNT, _MIN_UNSERVED_SAMPLE_COUNT = 5, 3
 _SAVE_DELAY_S = 2.0
 # After this time, a new leader has found every saved problem that persists, even if its process is new too.
 _DETECTION_TIME_S = 10.0
+
+Reports = Mapping[int, SequencedReport]  # By node.
 
 
 class DelayWindow:
@@ -84,7 +86,7 @@ class HealthMonitor:
         self._name, self._replica, self._service = name, replica, service
         self._frontend_names = {frontend.name for frontend in config.frontends}
         self._problems = problems
-        self._leadership_start_time_s = math.inf
+        self._leadership_start_time_s, self._update_count = math.inf, 0
         self._audiences: dict[int, tuple[int, float]] = {}  # By channel: its viewers, and when it last had any.
         self._refused_audiences: dict[int, int] = {}
         self._unserved = UnservedPairs()
@@ -95,15 +97,20 @@ class HealthMonitor:
         await asyncio.gather(self._sample_health(), self._sample_demand(), self._save_problems())
 
     def evaluate_health(self) -> Health:
-        findings, now_s = list(self._check_controllers()), time.monotonic()
-        if (plan := self._replica.saved.plan) is not None:
-            findings += [*self._check_connections(plan), *find_problems(self._collect_observations(plan))]
+        plan, reports = self._replica.saved.plan, self._replica.get_sequenced_reports()
+        self._update_problems([] if plan is None else list(find_problems(self._collect_observations(plan, reports))))
+        return self._problems.get_health()
+
+    def _update_problems(self, findings: list[Finding]) -> None:
+        """Complete the `findings` of `find_problems`, and store them."""
+        plan, now_s = self._replica.saved.plan, time.monotonic()
+        findings = [*self._check_controllers(), *(() if plan is None else self._check_connections(plan)), *findings]
+        self._update_count += 1
         self._problems.update_rows(findings, now_s, time.time())
         is_leader = self._replica.planning.is_leader
         self._leadership_start_time_s = min(self._leadership_start_time_s, now_s) if is_leader else math.inf
         if is_leader:
             self._problems.end_absent_rows(now_s > self._leadership_start_time_s + _DETECTION_TIME_S)
-        return self._problems.get_health()
 
     async def _save_problems(self) -> None:
         while True:
@@ -113,33 +120,32 @@ class HealthMonitor:
                 await self._replica.planning.request_epoch()
 
     async def _sample_health(self) -> None:
+        """It uses threads, because thousands of findings would stall the event loop for an election timeout."""
         while True:
             await asyncio.sleep(SAMPLE_INTERVAL_S)
             self.delays.add_sample(self._replica.delay_frame_counts)
-            self._unserved.add_sample(self._replica.get_reports())
+            update_count, findings = self._update_count, list[Finding]()
             if (plan := self._replica.saved.plan) is not None:
-                self._count_unserved_viewers(plan)
-            self.sampled_health = self.evaluate_health()
+                findings = await asyncio.to_thread(self._sample_reports, plan, self._replica.get_sequenced_reports())
+            if update_count == self._update_count:  # Otherwise `evaluate_health` has stored later findings.
+                self._update_problems(findings)
+            self.sampled_health = await asyncio.to_thread(self._problems.get_health)
 
-    def _count_unserved_viewers(self, plan: Plan) -> None:
+    def _sample_reports(self, plan: Plan, reports: Reports) -> list[Finding]:
+        self._unserved.add_sample({node: report.state for node, report in reports.items()})
+        self._count_unserved_viewers(plan, reports)
+        return list(find_problems(self._collect_observations(plan, reports)))
+
+    def _count_unserved_viewers(self, plan: Plan, sequenced_reports: Reports) -> None:
         """A pair keeps its largest audience, because its viewers leave between their retries."""
-        reports = self._replica.get_reports()
+        reports = {node: report.state for node, report in sequenced_reports.items()}
         published_channels = find_published_channels(plan, reports)
         edges = {edge for _, edge in self._unserved.pairs} & reports.keys() - plan.lost_nodes
         pairs = [pair for pair in self._unserved.pairs if pair[0] in published_channels and pair[1] in edges]
         is_refused = find_refused_pairs(plan, *np.array(pairs, np.int32).reshape(-1, 2).T)
         pairs, previous_counts = list(compress(pairs, ~is_refused)), self._unserved_viewer_counts
-        counts = self._count_viewers(pairs)
+        counts = _count_viewers(sequenced_reports, pairs)
         self._unserved_viewer_counts = {pair: max(counts.get(pair, 1), previous_counts.get(pair, 1)) for pair in pairs}
-
-    def _count_viewers(self, pairs: Sequence[Pair]) -> dict[Pair, int]:
-        """Return the viewers of those of `pairs` that have any. Their edges must have reported."""
-        reports = self._replica.planning.reports.reports
-        demand = compute_current_demand([reports[edge] for edge in {edge for _, edge in pairs}])
-        keys = compute_pair_keys(*np.array(pairs, np.int64).reshape(-1, 2).T)
-        is_selected = check_members(compute_pair_keys(demand.channels, demand.edges), keys)
-        rows = zip(*(column[is_selected].tolist() for column in demand), strict=True)
-        return {(channel, edge): count for channel, edge, count in rows}
 
     async def _sample_demand(self) -> None:
         while True:
@@ -156,16 +162,17 @@ class HealthMonitor:
     def _update_audiences(self, plan: Plan, viewer_counts: dict[int, int], now_s: float) -> None:
         """A channel without a publisher keeps its largest audience, because its viewers leave for that reason."""
         published_channels = find_published_channels(plan, self._replica.get_reports())
-        self._audiences = {
+        audiences = {
             channel: (count, time_s)
             for channel, (count, time_s) in self._audiences.items()
             if channel not in published_channels and now_s < time_s + _AUDIENCE_RETENTION_S
         }
         for channel, count in viewer_counts.items():
-            self._audiences[channel] = max(count, self._audiences.get(channel, (0, now_s))[0]), now_s
+            audiences[channel] = max(count, audiences.get(channel, (0, now_s))[0]), now_s
+        self._audiences = audiences  # It is never modified, because a thread reads it.
 
-    def _collect_observations(self, plan: Plan) -> Observations:
-        topology, last_reports = plan.topology, self._replica.get_sequenced_reports()
+    def _collect_observations(self, plan: Plan, last_reports: Reports) -> Observations:
+        topology = plan.topology
         nodes = last_reports.keys() & range(len(topology.nodes))
         reports = {node: last_reports[node].state for node in nodes - plan.lost_nodes}
         lost_demand = compute_current_demand([last_reports[node] for node in nodes & plan.lost_nodes])
@@ -177,7 +184,9 @@ class HealthMonitor:
             audiences={channel: count for channel, (count, _) in self._audiences.items() if channel in channels},
             lost_edge_audiences=dict.fromkeys(nodes & plan.lost_nodes, 0) | lost_counts,
             refused_audiences=self._refused_audiences,
-            late_audiences=self._count_viewers([pair for pair in list_late_pairs(reports) if pair[0] in channels]),
+            late_audiences=_count_viewers(
+                last_reports, [pair for pair in list_late_pairs(reports) if pair[0] in channels]
+            ),
             unserved_audiences=self._unserved_viewer_counts,
         )
 
@@ -200,6 +209,15 @@ class HealthMonitor:
                     yield Finding(kind, node.name)
                 if index in self._replica.planning.partitioned_nodes:
                     yield Finding(ProblemKind.PARTITIONED_NODES, node.name)
+
+
+def _count_viewers(reports: Reports, pairs: Sequence[Pair]) -> dict[Pair, int]:
+    """Return the viewers of those of `pairs` that have any. Their edges must have reported."""
+    demand = compute_current_demand([reports[edge] for edge in {edge for _, edge in pairs}])
+    keys = compute_pair_keys(*np.array(pairs, np.int64).reshape(-1, 2).T)
+    is_selected = check_members(compute_pair_keys(demand.channels, demand.edges), keys)
+    rows = zip(*(column[is_selected].tolist() for column in demand), strict=True)
+    return {(channel, edge): count for channel, edge, count in rows}
 
 
 def _sum_by_index(indexes: NDArray[np.int32], counts: NDArray[np.int32]) -> dict[int, int]:

@@ -146,7 +146,7 @@ class ProblemTable:
         return self._rows.keys() | self._inherited_rows.keys() != self._saved_keys
 
     def encode_rows(self) -> bytes:
-        rows = self._inherited_rows | {key: self._merge_inherited_row(key) for key in self._rows}
+        rows = self._inherited_rows | {key: self._merge_inherited_row(key, row) for key, row in self._rows.items()}
         return zlib.compress(msgspec.msgpack.encode(list(rows.values())), 1)
 
     def load_saved_rows(self, data: bytes) -> None:
@@ -157,15 +157,15 @@ class ProblemTable:
 
     def get_health(self) -> Health:
         rows_by_kind: dict[ProblemKind, list[ProblemRow]] = {kind: [] for kind in ProblemKind}
-        for key, (finding, _, _) in self._rows.items():
-            _, name, start_time_s, viewer_count = self._merge_inherited_row(key)
+        for key, row in self._rows.items():  # A thread may call this, because `_rows` is replaced, never modified.
+            finding, (_, name, start_time_s, viewer_count) = row.finding, self._merge_inherited_row(key, row)
             state, start_time = finding.state or finding.kind.state, datetime.fromtimestamp(start_time_s, UTC)
             rows_by_kind[finding.kind].append(ProblemRow(name, state, start_time, viewer_count, finding.detail))
         problems = _sort_problems(_create_problem(kind, rows) for kind, rows in rows_by_kind.items() if rows)
         return Health(problems[0].state if problems else State.HEALTHY, problems)
 
-    def _merge_inherited_row(self, key: _Key) -> _SavedRow:
-        finding, start_time_s, _ = self._rows[key]
+    def _merge_inherited_row(self, key: _Key, active_row: _ActiveRow) -> _SavedRow:
+        finding, start_time_s, _ = active_row
         row = self._inherited_rows.get(key) or _SavedRow(*key, start_time_s, None)
         return row if finding.viewer_count is None else row._replace(viewer_count=finding.viewer_count)
 

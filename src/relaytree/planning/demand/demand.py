@@ -71,6 +71,7 @@ class Demand:
         self.site_viewers = np.zeros((channel_count, site_count), np.int32)
         self.is_changed = np.zeros(channel_count, np.bool_)  # The channel's whole tree must be admitted again.
         self.has_toggled_pairs = np.zeros(channel_count, np.bool_)
+        self._deferral_counts = np.zeros(channel_count, np.int64)
         self.pair_count = self.changed_pair_count = 0
         self.last_viewer_times_s = np.full(site_count, -np.inf)
 
@@ -109,12 +110,20 @@ class Demand:
         """Return whether each of `channels` has changed since it was last planned."""
         return np.asarray(self.is_changed[channels] | self.has_toggled_pairs[channels])
 
-    def pop_changed_channels(self) -> tuple[NDArray[np.intp], NDArray[np.bool_]]:
-        """Return the pending channels, and by channel, whether only its `TOGGLED` pairs require admission."""
-        channels, records = np.flatnonzero(self.is_changed | self.has_toggled_pairs), self._network.state.channels
+    def pop_changed_channels(self, max_count: int | None = None) -> tuple[NDArray[np.intp], NDArray[np.bool_]]:
+        """Return the pending channels, and by channel, whether only its `TOGGLED` pairs require admission.
+
+        Of the channels that have only such pairs and no refusal, at most `max_count` are returned. They take turns.
+        """
+        records, is_popped = self._network.state.channels, self.is_changed | self.has_toggled_pairs
+        optional_channels = np.flatnonzero(is_popped & ~self.is_changed & (records["unserved_count"] == 0))
+        if max_count is not None and len(optional_channels) > max_count:
+            keys = -self._deferral_counts[optional_channels], -self.priorities[optional_channels]
+            is_popped[optional_channels[np.lexsort(keys)[max_count:]]] = False
         is_incremental = ~self.is_changed & (records["branch_count"] > 0) & (records["unserved_count"] == 0)
-        self.is_changed[:] = self.has_toggled_pairs[:] = False
-        return channels, is_incremental
+        self.is_changed[:], self.has_toggled_pairs[is_popped] = False, False
+        self._deferral_counts = (self._deferral_counts + 1) * self.has_toggled_pairs
+        return np.flatnonzero(is_popped), is_incremental
 
     def update_events(self, events: tuple[AudienceEvent, ...], now_s: float, is_early: bool) -> float:
         """Flag the events in their lead time, or with `is_early` all of them. Returns the next change's time."""
