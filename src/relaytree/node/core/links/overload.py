@@ -66,7 +66,7 @@ class OverloadState:
     def has_several_shortages(self, now_s: float) -> bool:
         """Return whether independent paths have recently been short. A move would then only displace other streams."""
         times_s = self._shortage_times_s.values()
-        return len(times_s) > 1 and now_s < min(times_s) + RECOVERY_BOUND_S
+        return len(times_s) > 1 and now_s < min(times_s) + AVOIDANCE_DURATION_S
 
     def is_stalling(self, now_s: float) -> bool:
         """Return whether the process keeps being stopped, for long enough to make its children's frames late."""

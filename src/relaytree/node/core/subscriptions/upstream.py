@@ -427,8 +427,10 @@ class UpstreamManager:
             deadlines_s.append(route.candidate.probe_time_s)
         if route.candidate is not None and route.candidate.phase in (Phase.READY, Phase.STANDBY):
             deadlines_s.append(now_s + timing.HEARTBEAT_INTERVAL_S)
-        if route.is_shed or (route.is_held and not route.has_retry_slot):
-            deadlines_s.append(now_s + timing.CHECK_INTERVAL_S)
+        if route.is_shed or route.is_held:  # Neither sends a request.
+            deadlines_s.append(
+                now_s + timing.CHECK_INTERVAL_S + self._node.overload.cpu.round_trip_delay_s * route.is_held
+            )
         elif channel.missing_ranges:
             deadlines_s += [now_s + timing.SUSPICION_TIMEOUT_S, *(each.deadline_s for each in channel.missing_ranges)]
         if route.retry_time_s > now_s:
