@@ -233,7 +233,9 @@ def run_benchmark(
         start_time_s = time.time()
         control_plane.start_frontends()
         index_ranges = [range(index, node_count, node_process_count) for index in range(node_process_count)]
-        hosts = NodeHosts([NodeHost(Path(directory), scenario, each, storm_s > 0) for each in index_ranges], stack)
+        hosts = NodeHosts(
+            [NodeHost(Path(directory), scenario, indexes, storm_s > 0) for indexes in index_ranges], stack
+        )
         hosts.call_all(NodeHost.start_viewers, start_s, arrival_s)
         hosts.call_all(NodeHost.start_nodes)
         results = {"node_count": node_count, "pair_count": pair_count, "nodes_started_s": time.time() - start_time_s}
@@ -253,11 +255,11 @@ def run_benchmark(
         time.sleep(6)
         results["lost_node_count"] = len(control_plane.wait_for_leader(bool)[1]["lost_nodes"])
         measurements = hosts.call_all(NodeHost.get_measurements)
-    adoptions = [times_s for each in measurements for times_s in each.adoption_times_s.values()]
+    adoptions = [times_s for part in measurements for times_s in part.adoption_times_s.values()]
     times_s = compute_adoption_times_s(adoptions, [served_epoch, *epochs, failover_epoch])
     results["all_served_s"] = times_s[0].max() - start_time_s
-    results |= summarize_delays("blocked_join", [delay_s for each in measurements for delay_s in each.join_delays_s])
-    results |= summarize_delays("repair", [delay_s for each in measurements for delay_s in each.repair_delays_s])
+    results |= summarize_delays("blocked_join", [delay_s for part in measurements for delay_s in part.join_delays_s])
+    results |= summarize_delays("repair", [delay_s for part in measurements for delay_s in part.repair_delays_s])
     # From an epoch's proposal until 99% of all nodes hold it, whether it concerns them or not.
     delays_s = np.percentile(times_s[1:], 99, axis=1, method="higher")
     delays_s -= [*(record["time_s"] for record in records), fault_time_s]

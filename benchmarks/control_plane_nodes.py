@@ -68,7 +68,7 @@ class BenchmarkNode(SimulatedNode):
             if self.plan.get_parents(channel)[0] != parent:
                 delays_s.append(time.monotonic() - start_time_s)
                 self.suspected_sources, is_report_due = (
-                    [each for each in self.suspected_sources if each != parent],
+                    [node for node in self.suspected_sources if node != parent],
                     True,
                 )
                 del self.waits[channel]
@@ -170,9 +170,11 @@ class NodeHost:
         self._observers = [node for node in self._observers if node.plan.index != index]
         for node in self._observers:
             channels = (channel for channel in node.viewer_counts if node.plan.get_parents(channel)[0] == index)
-            if (channel := next((each for each in channels if each not in node.waits), None)) is not None:
+            if (
+                moved_channel := next((channel for channel in channels if channel not in node.waits), None)
+            ) is not None:
                 node.suspected_sources = [*node.suspected_sources, index]
-                node.wait_for_parent(channel, self._measurements.repair_delays_s)
+                node.wait_for_parent(moved_channel, self._measurements.repair_delays_s)
 
     async def get_measurements(self) -> Measurements:
         """A wait that has not ended counts with its duration so far."""

@@ -62,7 +62,9 @@ def run_benchmark(scenario_name: str, host: str = "127.78.0.1") -> None:
         control_plane.wait_for_leader(lambda status: status["saved_epoch"])
         index_ranges = [range(index, node_count, NODE_PROCESS_COUNT) for index in range(NODE_PROCESS_COUNT)]
         control_plane.start_frontends()
-        hosts = NodeHosts([NodeHost(directory, scenario, each, keeps_links=False) for each in index_ranges], stack)
+        hosts = NodeHosts(
+            [NodeHost(directory, scenario, indexes, keeps_links=False) for indexes in index_ranges], stack
+        )
         hosts.call_all(NodeHost.start_nodes)
         hosts.call_all(NodeHost.start_viewers, 0, 5)
         leader, _ = control_plane.wait_for_leader(

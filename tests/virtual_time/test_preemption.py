@@ -4,7 +4,7 @@ import numpy as np
 import pytest
 from msgspec.structs import replace
 
-from relaytree.model.scenario import DEMAND_DTYPE, Scenario
+from relaytree.model.scenario import DEMAND_DTYPE, Fault, Scenario
 from tests.support.recorded_load import create_topology
 from tests.support.virtual_time import assert_live_after, read_streams, simulate_scenario
 
@@ -28,3 +28,21 @@ def test_emergency_channel_displaces_one_shopping_channel(tmp_path, edge_count, 
     first_request, *later_requests = (stream.request for stream in streams[2])
     assert (first_request.outcome, first_request.reason) == ("ended", "capacity"), first_request
     assert {(request.outcome, request.reason) for request in later_requests[:-1]} == {("refused", "capacity")}
+
+
+@pytest.mark.parametrize("edge_count", [1, 2])
+def test_repair_of_an_emergency_channel_displaces_one_shopping_channel(tmp_path, edge_count) -> None:
+    trunks = [("cloud", "a", 10, 0.5), ("cloud", "b", 10, 0.5), ("a", "b", 10, 0.1)]
+    topology = create_topology({"a": edge_count, "b": edge_count}, trunks, bitrate_kbps=1000, capacity_mbps=4)
+    topology = replace(topology, channels=(*topology.channels[:3], replace(topology.channels[3], priority=1)))
+    rows = [(0, channel, 1, 3 - channel) for channel in range(3)] + [(0, 3, 1 + edge_count, 1)]
+    scenario = Scenario(topology, np.array(rows, DEMAND_DTYPE), (Fault(JOIN_TIME_S, "cut", "trunk:cloud/b", None),))
+    report, _ = simulate_scenario(scenario, tmp_path, 16)
+    assert not report.violations
+    streams = read_streams(tmp_path)
+    (ended_channel,) = {stream.request.channel for stream in streams if stream.request.outcome == "ended"}
+    assert ended_channel != 3
+    for stream in streams:
+        if stream.request.channel != ended_channel:
+            assert_live_after(stream, JOIN_TIME_S + 2)
+    assert {stream.request.channel for stream in streams} == {0, 1, 2, 3}
