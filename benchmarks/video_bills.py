@@ -51,7 +51,7 @@ CASES = {
     "unseen/seed-8-mixed": Case(MIXED_TRACES, seed=8),
     "unseen/germany50-mixed": Case(MIXED_TRACES, "sndlib-germany50", 9),
     "unseen/janos-us-ca": Case(scenario="sndlib-janos-us-ca", seed=10),
-    **{f"outage/seed-{seed}": Case(seed=seed, settings=OUTAGE) for seed in (101, 102, 103)},
+    **{f"outage/seed-{seed}": Case(seed=seed, settings=OUTAGE) for seed in (111, 112, 113)},
     "outage/steered": Case(seed=104, settings={"is_steered": True, **OUTAGE}),
     "outage/periodic": Case("periodic", seed=105, settings=OUTAGE),
     "outage/curlew-300": Case(scenario="curlew-300", seed=106, settings=OUTAGE),

@@ -46,6 +46,7 @@ _MAX_AVOIDED_SHARE = 0.25
 _AMPLE_CHANNEL_COUNT = 25
 # The expected spare of lanes may fill this share of a standby's egress. It is replaced when it has changed this much.
 _MAX_UTILIZATION, _SPARE_TOLERANCE = 0.85, 0.1
+_MAX_JOIN_UTILIZATION = 0.96  # With the join headroom. The rest is for growth until the next full plan.
 _SHORTAGE_MARGIN = 0.1  # A further share, for spare that fits nowhere else.
 # The trunks that a main standby has no egress for cost this much more.
 _CLOSED_COST_FACTOR, _MAX_HUB_UTILIZATION = 8.0, 0.9
@@ -350,13 +351,14 @@ class StandbyPlane:
         state.entry_sites[:] = entry_sites
         return is_changed
 
-    def relieve_shortage(self, is_short: NDArray[np.bool_]) -> tuple[bool, bool]:
+    def relieve_shortage(self, is_short: NDArray[np.bool_], join_kbps: Floats | float = 0.0) -> tuple[bool, bool]:
         """React to links whose failure spare does not fit: avoid their full trunks, or divide their sender's group.
 
+        `join_kbps` has further headroom that must fit, by link.
         Returns whether `assign_roles` might now give a better plane, and whether an optimizing `update_trees` might.
         """
         state, links = self._network.state, self._network.links
-        spare_kbps = links["required_kbps"] + state.headrooms["protection_kbps"][: len(links)]
+        spare_kbps = links["required_kbps"] + state.headrooms["protection_kbps"][: len(links)] + join_kbps
         is_hop_full = np.bincount(links["hop"], spare_kbps, len(state.hops)) > state.hops["capacity_kbps"]
         short_trunks = np.unique(links["hop"][is_short & is_hop_full[links["hop"]]])
         # A trunk that could not take their spare either is no alternative.
@@ -402,7 +404,7 @@ class StandbyPlane:
         return bool(sites) or not np.array_equal(old_trees, self._trees), bool(np.isin(short_trunks, self._trees).any())
 
     def add_standbys_for_joins(self) -> bool:
-        """Give a further standby to each site where one lacks egress for its join headroom. Return whether any has."""
+        """Add standbys, or move trunks, where a standby lacks egress for its join headroom. Return whether any did."""
         network, state, links = self._network, self._network.state, self._network.links
         headrooms, nodes = state.headrooms[: len(links)], state.nodes
         rates_kbps = links["required_kbps"] + headrooms["protection_kbps"] + headrooms["join_kbps"]
@@ -414,7 +416,13 @@ class StandbyPlane:
         sites = np.flatnonzero((network.sum_by_site(is_short) > 0) & (4 * (counts + 1) <= np.diff(state.site_offsets)))
         for site in sites:
             self._min_standby_counts[site] = int(counts[site]) + 1
-        return len(sites) > 0
+        if len(sites) or not self._is_following_lanes:
+            return len(sites) > 0
+        # The spare of whole lanes can fill a main standby with its trunks and the further standbys.
+        is_full = (nodes["rank"] == STANDBY) & (node_kbps > _MAX_JOIN_UTILIZATION * nodes["egress_kbps"])
+        is_hop_full = np.bincount(links["hop"], rates_kbps, len(state.hops)) > state.hops["capacity_kbps"]
+        is_short = is_full[links["source"]] & ~is_hop_full[links["hop"]] & (headrooms["join_kbps"] > 0)
+        return bool(is_short.any()) and self.relieve_shortage(is_short, headrooms["join_kbps"].astype(np.float64))[0]
 
     def _detach_subtrees(self, is_overloaded: NDArray[np.bool_], trunk_kbps: Floats) -> None:
         """Remove one trunk of each overloaded site from the trees, once. `update_trees` builds other subtrees."""
