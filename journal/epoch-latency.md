@@ -50,12 +50,15 @@ The rewrite of the rate classes took `issue_reservations` at 10x from 1.1 to 0.2
 | curlew with failures: blocked join, median and p99; repair from its verdict, slowest | 0.19, 0.45 s; 0.41 s | 0.09, 0.24 s; 0.22 s |
 | curlew in a storm: an epoch; blocked join, p99 | 1.5 to 2.7 s; 6.0 s | 0.27 to 0.47 s; 0.9 s |
 | curlew-10x, steady: an epoch; blocked join, p99 | 2.1 s; 6.6 s (with the first four changes already) | 0.6 s; 1.5 s |
+| curlew-10x, a relay fails or returns every 3.5 s: repair; blocked join, p99 | 13 s; 15 s | 2.1 s; 5.8 s |
 | curlew-10x, cold start of 30 s | not run | all pairs at 61 s; epochs take up to 7.6 s |
 
 With real processes on 8 vCPUs, curlew through its kick-off had a p99 of 0.23 s for 386 joins. Repairs took 0.25 s at the median and at most
 0.34 s from the child's report, which includes failure detection. A frontend used 0.38 cores, and a cold start served everyone after 33 s.
 Measured 5 s after that start instead of 25 s, while surges still moved 10,000 branches an epoch, the p99 was 0.7 and 1.1 s; that was before
 the last change in the table.
+
+`simulate curlew --duration 180` costs 52,926 before and 52,933 after the budgets, the background surges and the faster pacing, with no refusal in either.
 
 ## What the real processes showed
 
@@ -74,5 +77,6 @@ epoch serves at most 6,000 channels.
 - **1 s at 10x is missed.** A join waits for the running epoch, a background step of 0.3 s and its own epoch. Of an epoch's 0.6 s, the reservations take 0.22, the demand 0.17
   and the delta 0.07. Shares on full resources change with every join, so an epoch has 1.3 MB of link rows and concerns nearly every node.
   The next step is to recompute only the links that changed, and to keep shares until they are off by a margin.
+- A change of availability restarts the headroom, and the third attempt runs without a pause. At 10x that is a step of 2.8 s, whenever failures are a few seconds apart.
 - The planner is not partitioned. One worker has the time for the demand, a quarter of a second each second; the fixed costs are what is too high.
 - An origin's start still waits for the running step, because its epoch must name its incarnation.
