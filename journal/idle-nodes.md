@@ -39,7 +39,21 @@ Links with video keep their cadence of 50 ms and their heartbeats. A first versi
 110 ms of silence. That took 30 ms from the margin of a suspicion, and five fault tests failed, one of them on hosts that run once in 100 ms.
 
 The search draws no channel under 25 frames a second. So the outage schedules ran with 5 and 8 frames a second, on 310 new seeds: 14 failed with these changes,
-and 16 with sparse links and checks as before. All 14 fail in both, by a late first frame or a slow heal.
+and 16 with sparse links and checks as before. All 14 fail in both, by a late first frame or a slow heal. A search with 2, 5 and 8 frames a second
+(seeds 310001 to 310024, 20 s) failed the same 8 seeds in both versions.
+
+## The whole network
+
+| version; share of the pairs | pairs | result | cores: edges; origins; emulators; clients; control plane |
+| --- | ---: | --- | --- |
+| deadlines; 0.004 | 2,200 | 9% live | 26; 2.3; 1.4; 1.1; 0.3 |
+| and longer control timeouts; 0.004 | 2,300 | 100% live, 5 streams ended, 3 refusals | 16; 2.5; 2.3; 1.4; 1.8 |
+| the same; 0.01 | 5,300 | 1% live | 26; 2.1; 1.3; 1.3; 0.4 |
+| and sparse links, the compiled path and the refusal of joins on a saturated host; 0.01 | 5,400 | 36% live | 21; 2.0; 2.3; 1.7; 2.0 |
+
+These runs had the profiler on, and the last one also counted events. It saturated at about 2,500 pairs, while 170 joined each second. Each edge then had
+25 polls, 8 checks, 7.5 channel updates, 2.4 epochs and 2.6 reports a second. Over half of the polls were at nodes with a join or a move under way. No function
+has over 7% of the time by itself. A share of 0.01 needs about a third less: fewer messages for each join, or a poll that makes fewer Python calls.
 
 ## What failed
 
