@@ -30,7 +30,8 @@ class OverloadState:
         self.queue_sign_time_s = -math.inf  # The estimators get samples only after such a sign.
         self.stall_end_s = -math.inf
         self._stalls: deque[tuple[float, float]] = deque(maxlen=4)  # The end and the duration.
-        self._shortage_times_s: dict[Hashable, float] = {}  # Of the last two paths with a shortage, the latest last.
+        self._short_path: Hashable = None  # Of the latest shortage.
+        self._shortage_time_s = self._several_shortages_time_s = -math.inf
         self._ingress_shortage_time_s = self._starvation_time_s = -math.inf
         self._required_kbps = 0.0  # The highest load during the recent shortages of `ingress`.
         self._ingress_refusal: Refusal | None = None  # Describes the latest of them.
@@ -46,8 +47,9 @@ class OverloadState:
             self._stalls.append((now_s, min(stall_s, 2 * MAX_LAG_S)))  # One pause is no slowdown, however long.
 
     def record_shortage(self, path: Hashable, now_s: float) -> None:
-        others = [item for item in self._shortage_times_s.items() if item[0] != path]
-        self._shortage_times_s = dict([*others[-1:], (path, now_s)])
+        if path != self._short_path and now_s < self._shortage_time_s + RECOVERY_BOUND_S:
+            self._several_shortages_time_s = self._shortage_time_s
+        self._short_path, self._shortage_time_s = path, now_s
 
     def record_ingress_load(self, is_short: bool, now_s: float) -> None:
         """Call this at each check. `is_short` means that the ingress itself, and not one path, limits the load."""
@@ -64,9 +66,8 @@ class OverloadState:
         return now_s < self._starvation_time_s + PARENT_TIMEOUT_S  # A probe restores the load for less than this.
 
     def has_several_shortages(self, now_s: float) -> bool:
-        """Return whether independent paths have recently been short. A move would then only displace other streams."""
-        times_s = self._shortage_times_s.values()
-        return len(times_s) > 1 and now_s < min(times_s) + AVOIDANCE_DURATION_S
+        """Return whether independent paths have been short together. A move would then only displace other streams."""
+        return now_s < self._several_shortages_time_s + AVOIDANCE_DURATION_S / 2
 
     def is_stalling(self, now_s: float) -> bool:
         """Return whether the process keeps being stopped, for long enough to make its children's frames late."""
