@@ -21,9 +21,11 @@ The time from the request to the multivariant playlist, on virtual time: 2.9 Mbi
 The first version assumed that a path lasts for the transfer. But a join begins at a standby, and moves to its primary parent after 0.5 s. The
 second sent the blocks twice on the first link, because the transfer for the former child continued.
 
-The third sends an *outline* first: the newest segment in full, and only the stamps of the older ones. That suffices for the playlist and
-for a low-latency player. A request for an older segment waits for its bytes. An outline that takes over 1.5 s is ignored, because the rest
-would then be too late for a player that has been promised it.
+The third sends the stamps of all segments and the newest segment first. A request for an older segment waits for its bytes.
+
+A session that came from a crashed edge then still waited 1.1 s for its first playlist, because that waited for the newest segment. So the
+*outline*, which has only the stamps, is now a section of its own, and such a session is answered from it. A new session still waits for the
+newest segment: if that takes over 1.5 s, the older ones would be too late for a player that has been promised them.
 
 ## Not done
 

@@ -31,3 +31,7 @@ second edge asks the first.
 Chromium's player moved to the second edge after two segments in every run that listed one: it takes the last of two equal variants. That
 counts each viewer twice for 20 s, and starts a branch at a standby. ffmpeg opens every variant. Neither fails over, so both get a playlist
 with one edge. They are recognized by `Range: bytes=0-`, which no script-based player sends.
+
+Chromium's player also failed after an outage of 4 s, with "Unable to seek past gap in buffered ranges", although the missing segments had
+`EXT-X-GAP`. A discontinuity avoids that, but edges with different gaps would count differently. A player that never changes its edge can
+have them, so those two get a media playlist of their own.

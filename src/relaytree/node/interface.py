@@ -77,8 +77,8 @@ class HistoryListener(Protocol):
     def add_outline(self, outline: HistoryOutline) -> None:
         """It has no frames if the origin has none."""
 
-    def add_older_frames(self, frames: list[Buffer]) -> None:
-        """Follows `add_outline` with its reduced frames in full, unless the transfer fails."""
+    def add_segment_frames(self, frames: list[Buffer]) -> None:
+        """Follows `add_outline` with some of its reduced segments in full, from a keyframe. The newest come first."""
 
 
 class ViewerLoad(Protocol):

@@ -9,7 +9,7 @@ import pytest
 from relaytree.model.node_plan import Directory, NodePlan, NodeUpdate, encode_directory
 from relaytree.model.records import encode_record
 from relaytree.model.topology import Channel, Node
-from relaytree.node.core.buffers.segment_history import SegmentHistory, decode_older_frames, decode_outline
+from relaytree.node.core.buffers.segment_history import SegmentHistory, take_section
 from relaytree.node.core.streams.ordering import Gap
 from relaytree.node.core.wire import encode_frame
 from relaytree.node.ingest.hls_numbering import SegmentNumbering
@@ -79,7 +79,7 @@ def read_resource(packager, name):
     return content and b"".join(content.chunks)
 
 
-def record_edge(frames, lost_indexes=()):
+def record_edge(frames, lost_indexes=(), playlist_name="media.m3u8"):
     """Return every playlist, part and segment that the first session gets at an edge that receives `frames`."""
     packager, recording = create_packager(), Recording()
     for index, frame in enumerate(frames):
@@ -87,7 +87,8 @@ def record_edge(frames, lost_indexes=()):
             packager.write_gap(Gap(index, index), "upstream_failure")
             continue
         packager.write_frame(frame)
-        text = read_resource(packager, "media.m3u8")
+        packager.add_outline(HistoryOutline([], 0))
+        text = read_resource(packager, playlist_name)
         if text and (recording.playlists[-1][1] != text.decode() if recording.playlists else packager.is_startable):
             recording.playlists.append((index, text.decode()))
             for segment in parse_playlist(text.decode()).segments:
@@ -189,6 +190,13 @@ def test_edges_with_any_losses_agree_on_numbers_and_bytes(seed):
         assert whole.media[name].startswith(data) if name.count(".") == 1 else whole.media[name] == data
 
 
+def test_playlist_for_one_edge_has_a_discontinuity_after_each_gap():
+    frames = Origin().publish_all(list_pictures(41))
+    recording = record_edge(frames, {260, *range(470, 560)}, "segments.m3u8")
+    assert [len(list(group)) for _, group in itertools.groupby(check_recordings(recording).values())] == [6, 6, 8]
+    assert not any("PART" in text for _, text in recording.playlists)
+
+
 def read_first_timestamps(recording, frames_start_s):
     """Return the timestamp of each segment's first picture, by its URI."""
     return {
@@ -238,16 +246,19 @@ def test_history_lets_an_edge_start_at_any_keyframe(gop):
             for live_frame in frames[start : index + 1]:
                 packager.write_frame(live_frame)
             assert read_resource(packager, "media.m3u8") is None
-            packager.add_outline(decode_outline(data := history.encode_history(start + 1)))
+            packager.add_outline(HistoryOutline(*take_section(data := bytearray(history.encode_history(start + 1)))))
+            assert not packager.is_startable and read_resource(packager, "media.m3u8")
+            packager.add_segment_frames(take_section(data)[0])
             assert packager.is_startable
             text = read_resource(packager, "media.m3u8")
             names = [segment.uri for segment in parse_playlist(text.decode()).segments if segment.uri]
-            assert read_resource(packager, names[0]) is None
+            assert (read_resource(packager, names[0]) is None) == bool(data) == (gop <= 50)
             assert read_resource(packager, names[-1]) == whole.media[names[-1]]
-            packager.add_older_frames(decode_older_frames(data))
+            while data:
+                packager.add_segment_frames(take_section(data)[0])
             assert read_resource(packager, "media.m3u8") == text
             assert [read_resource(packager, name) for name in names] == [whole.media[name] for name in names]
-    assert not decode_outline(history.encode_history(len(frames) - 25 * (10 if gop <= 50 else 22))).frames
+    assert take_section(bytearray(history.encode_history(len(frames) - 25 * (10 if gop <= 50 else 22)))) == ([], 0)
 
 
 @pytest.mark.parametrize(("max_bytes", "expected_count"), [(window.MAX_WINDOW_BYTES, 6), (400_000, 4)])

@@ -7,7 +7,7 @@ from dataclasses import dataclass, field
 
 from relaytree.model.records import KEYFRAME_FLAG
 from relaytree.node.core.wire import FRAME_HEADER, FRAME_HEADER_SIZE, split_frames
-from relaytree.node.interface import RECORD_OFFSET, Buffer, HistoryOutline
+from relaytree.node.interface import RECORD_OFFSET, Buffer
 from relaytree.node.stamps import MIN_SEGMENT_COUNT, split_frame
 
 # An edge starts at the latest keyframe, which may precede the open segment.
@@ -15,7 +15,7 @@ _RETAINED_SEGMENT_COUNT = MIN_SEGMENT_COUNT + 2
 _MAX_SEGMENT_COUNT = _RETAINED_SEGMENT_COUNT + 6  # Back to a keyframe, if those are rare.
 MAX_HISTORY_BYTES = 64 << 20
 _MAX_TABLE_BYTES = 10 * 188
-_OUTLINE_HEADER = struct.Struct("!II")  # Its size with this header, and `reduced_count`.
+_SECTION_HEADER = struct.Struct("!II")  # The size of its frames, and `HistoryOutline.reduced_count`.
 
 
 @dataclass(slots=True)
@@ -50,19 +50,28 @@ class SegmentHistory:
     def encode_history(self, end_sequence: int) -> bytes:
         """Return the frames before `end_sequence`, from a keyframe `MIN_SEGMENT_COUNT` segments before its own.
 
-        Their outline comes first, because a playlist and a low-latency player need no more. The older frames follow.
+        The first *section* is their outline, which suffices for a playlist. Each further one has whole segments from a
+        keyframe: first the newest, for a low-latency player, and then the others in order.
         """
         segments = [
             segment for segment in self._segments if segment.first_sequence <= end_sequence <= self._next_sequence
         ]
         starts = (index for index, segment in enumerate(segments[:-MIN_SEGMENT_COUNT]) if segment.is_independent)
         segments = segments[max(starts, default=0) :]
-        older_frames = [frame for segment in segments[:-2] for frame in segment.frames]
-        outline: list[Buffer] = [_remove_media(frame) for frame in older_frames]
-        for segment in segments[-2:]:
-            outline += segment.frames[: end_sequence - segment.first_sequence]
-        header = _OUTLINE_HEADER.pack(_OUTLINE_HEADER.size + sum(map(len, outline)), len(older_frames))
-        return b"".join((header, *outline, *older_frames))
+        complete_segments = segments[:-1]
+        outline: list[Buffer] = [_remove_media(frame) for segment in complete_segments for frame in segment.frames]
+        reduced_count = len(outline)
+        outline += segments[-1].frames[: end_sequence - segments[-1].first_sequence] if segments else ()
+        sections: list[list[Buffer]] = []
+        for segment in complete_segments:
+            if segment.is_independent:
+                sections.append([])
+            sections[-1] += segment.frames
+        return b"".join(
+            chunk
+            for index, frames in enumerate((outline, *sections[-1:], *sections[:-1]))
+            for chunk in (_SECTION_HEADER.pack(sum(map(len, frames)), 0 if index else reduced_count), *frames)
+        )
 
     def _add_stamped_frame(self, sequence: int, frame: Buffer) -> None:
         if (stamp := split_frame(memoryview(frame))[1]) is None or stamp.part_index:
@@ -91,19 +100,16 @@ def _remove_media(frame: Buffer) -> bytes:
     return FRAME_HEADER.pack(*fields, len(content), sequence, origin_time_us) + content
 
 
-def has_outline(data: bytearray) -> bool:
-    """Return whether `data`, the start of `encode_history`, has the whole outline."""
-    return len(data) >= _OUTLINE_HEADER.size and len(data) >= _OUTLINE_HEADER.unpack_from(data)[0]
-
-
-def decode_outline(data: Buffer) -> HistoryOutline:
-    size_bytes, reduced_count = _OUTLINE_HEADER.unpack_from(data)
-    return HistoryOutline(list(split_frames(memoryview(data)[_OUTLINE_HEADER.size : size_bytes])), reduced_count)
-
-
-def decode_older_frames(data: Buffer) -> list[Buffer]:
-    """Return in full the frames that the outline has reduced. `data` is all of `encode_history`."""
-    return list(split_frames(memoryview(data)[_OUTLINE_HEADER.unpack_from(data)[0] :]))
+def take_section(data: bytearray) -> tuple[list[Buffer], int] | None:
+    """Remove the first section from `data`, if it is complete. Return its frames, and how many of them are reduced."""
+    if len(data) < _SECTION_HEADER.size:
+        return None
+    size_bytes, reduced_count = _SECTION_HEADER.unpack_from(data)
+    if len(data) < (end := _SECTION_HEADER.size + size_bytes):
+        return None
+    section = memoryview(bytes(data[_SECTION_HEADER.size : end]))
+    del data[:end]
+    return list(split_frames(section)), reduced_count
 
 
 @dataclass(slots=True, eq=False)

@@ -14,7 +14,7 @@ from relaytree.node.core.buffers.ranges import FrameRange
 from relaytree.node.core.buffers.segment_history import HistoryReceiver, HistoryTransfer, SegmentHistory
 from relaytree.node.core.state import Channel, Downstream, NodeState, Phase
 from relaytree.node.core.wire import FRAME_HEADER, FRAME_HEADER_SIZE, RequestHistory, encode_frame
-from relaytree.node.interface import Buffer, HistoryListener
+from relaytree.node.interface import Buffer, HistoryListener, HistoryOutline
 from relaytree.node.timing import HISTORY_TIMEOUT_S
 
 HISTORY_KIND = 0x81
@@ -32,11 +32,12 @@ def request_history(node: NodeState, channel: Channel, end_sequence: int, listen
         if len(total_sizes) > 1:  # The origin has dropped a segment between two requests.
             return
         data.extend(memoryview(block)[FRAME_HEADER_SIZE:])
-        if not has_outline and segment_history.has_outline(data):
-            has_outline = True
-            listener.add_outline(segment_history.decode_outline(bytes(data)))
-        if len(data) in total_sizes:
-            listener.add_older_frames(segment_history.decode_older_frames(bytes(data)))
+        while (section := segment_history.take_section(data)) is not None:
+            if has_outline:
+                listener.add_segment_frames(section[0])
+            else:
+                has_outline = True
+                listener.add_outline(HistoryOutline(*section))
 
     _add_receiver(node, channel, end_sequence, listener, HistoryReceiver(0, add_block))
 

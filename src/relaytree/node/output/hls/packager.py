@@ -11,7 +11,7 @@ from relaytree.model.refusal import Refusal
 from relaytree.node.core.streams.ordering import Gap
 from relaytree.node.core.wire import FRAME_ROUTING_HEADER
 from relaytree.node.interface import RECORD_OFFSET, Buffer, HistoryOutline
-from relaytree.node.output.hls.playlists import MEDIA_PLAYLIST_NAME, render_media_playlist
+from relaytree.node.output.hls.playlists import LOCAL_PLAYLIST_NAME, MEDIA_PLAYLIST_NAME, render_media_playlist
 from relaytree.node.output.hls.window import SegmentWindow, can_start_window
 from relaytree.node.stamps import MIN_SEGMENT_COUNT, PAYLOAD_OFFSET, Rendition, Stamp, split_frame
 from relaytree.runtime.http import HttpError, parse_integer
@@ -24,6 +24,7 @@ _MEDIA_NAME = re.compile(r"(\d{1,12})(?:\.(\d{1,4}))?\.ts", re.ASCII)
 class Request(NamedTuple):
     is_playlist: bool
     position: tuple[int, int] | None  # The segment index and the part index. None for a playlist that does not block.
+    is_local: bool = False  # For `LOCAL_PLAYLIST_NAME`.
 
 
 class Content(NamedTuple):
@@ -36,6 +37,8 @@ def parse_request(resource: str) -> Request:
     if match := _MEDIA_NAME.fullmatch(resource):
         return Request(False, (int(match[1]), WHOLE_SEGMENT if match[2] is None else int(match[2])))
     name, _, query = resource.partition("?")
+    if name == LOCAL_PLAYLIST_NAME:
+        return Request(True, None, is_local=True)
     if name != MEDIA_PLAYLIST_NAME:
         raise HttpError(404, "not_found", f"{name[:40]!r} is no playlist, segment or part")
     parameters = dict(parse_qsl(query))
@@ -65,13 +68,15 @@ class Packager:
         self.renditions: tuple[Rendition, ...] = ()
         self.failure: Refusal | None = None  # From the end of the feed's stream until the next one starts.
         self.is_open = False  # The feed has this sink.
-        self._request_history = request_history
+        self.is_history_late = False  # Its older segments would not follow the newest one in time for a player.
+        self._request_history, self._is_history_timely = request_history, False
         self._early_frames: list[Buffer | None] | None = []  # Until `add_outline`. None stands for a gap.
         self._handle_change, self._list_other_renditions = handle_change, list_other_renditions
         self._window: SegmentWindow | None = None
         self._former_window: SegmentWindow | None = None
         self._last_frame: Buffer | None = None
-        self._playlist: bytes | None = None  # Of `_window`.
+        self._is_resuming = False  # The next frame may be a later keyframe, without a gap marker before it.
+        self._playlists: dict[bool, bytes] = {}  # Of `_window`, by `Request.is_local`.
 
     @property
     def target_duration_s(self) -> int | None:
@@ -80,7 +85,9 @@ class Packager:
     @property
     def is_startable(self) -> bool:
         """Whether every player can start with the present playlist."""
-        return self._window is not None and self._window.count_complete_segments() >= MIN_SEGMENT_COUNT
+        if self._window is None or self._window.count_complete_segments() < MIN_SEGMENT_COUNT:
+            return False
+        return self._is_history_timely or not self._window.segments[-1 - MIN_SEGMENT_COUNT].is_pending
 
     def has_other_format(self) -> bool:
         """Return whether the latest frame shows that the publisher sends no MPEG-TS."""
@@ -102,20 +109,25 @@ class Packager:
                 self._add_frame(frame)
             elif self._window is not None:
                 self._window.discard_open_part()
-        self._early_frames = self._former_window = None
+        self._early_frames = None
         self._handle_change()
 
-    def add_older_frames(self, frames: list[Buffer]) -> None:
+    def add_segment_frames(self, frames: list[Buffer]) -> None:
         complete = Packager(lambda: None, list, lambda _sequence: None)
         complete.add_outline(HistoryOutline(frames, 0))
         if complete._window is None:
             return
         complete._window.close()
+        self._is_history_timely |= not self.is_history_late
         for window in filter(None, (self._window, self._former_window)):
             window.complete_segments(complete._window)
         self._handle_change()
 
     def write_frame(self, frame: Buffer) -> None:
+        if self._is_resuming:
+            self._is_resuming = False
+            if self.find_last_sequence() != (sequence := FRAME_ROUTING_HEADER.unpack_from(frame)[5]) - 1:
+                self.write_gap(Gap(sequence - 1, sequence - 1), "not_buffered")
         self._last_frame, self.failure = frame, None
         if self._early_frames is None:
             self._add_frame(frame)
@@ -138,9 +150,8 @@ class Packager:
         """A playlist has no such tag. Its dates show the lateness."""
 
     def close(self, refusal: Refusal) -> None:
-        self.failure, self.is_open = refusal, False
+        self.failure, self.is_open, self._is_resuming = refusal, False, True
         if refusal.reason == "sequence_ahead":
-            self.write_gap(Gap(0, 0), refusal.reason)
             self._last_frame = None
         self._copy_frames()
         self._handle_change()
@@ -156,14 +167,15 @@ class Packager:
         if former_window is not None and (window is None or not window.count_complete_segments()):
             last_position = former_window.position[0] - 1, len(former_window.segments[-1].parts) - 1
             if request.position is None or request.position <= last_position:
-                return Content([render_media_playlist(former_window)], 0.0)
+                return Content([render_media_playlist(former_window, (), request.is_local)], 0.0)
         if window is None or not (window.segments[0].parts if window.has_parts else window.count_complete_segments()):
             return None
         if request.position is not None and not _is_listed(window, *request.position):
             return None
-        if self._playlist is None:
-            self._playlist = render_media_playlist(window, self._list_other_renditions())
-        return Content([self._playlist], 0.0)
+        if request.is_local not in self._playlists:
+            playlist = render_media_playlist(window, self._list_other_renditions(), request.is_local)
+            self._playlists[request.is_local] = playlist
+        return Content([self._playlists[request.is_local]], 0.0)
 
     def _find_media(self, segment_index: int, part_index: int) -> Content | None:
         for window in filter(None, (self._window, self._former_window)):
@@ -194,10 +206,14 @@ class Packager:
             if window is not None:
                 window.close()
                 self._former_window = window if window.segments[0].parts else self._former_window
-            self._window = window = SegmentWindow(frame, payload, stamp) if can_start_window(frame, stamp) else None
+            self._window = SegmentWindow(frame, payload, stamp) if can_start_window(frame, stamp) else None
+            if window is not None and self._window is None and self._early_frames is None:
+                # The edge has missed the start of this segment, and perhaps its discontinuity.
+                self._early_frames, self._is_history_timely = [frame], False
+                self._request_history(FRAME_ROUTING_HEADER.unpack_from(frame)[5])
         if self.is_startable:
             self._former_window = None
-        self.renditions, self._playlist = stamp.renditions or self.renditions, None
+        self.renditions, self._playlists = stamp.renditions or self.renditions, {}
         self._handle_change()
 
     def _copy_frames(self) -> None:

@@ -9,6 +9,9 @@ from relaytree.node.output.hls.window import Segment, SegmentWindow
 from relaytree.node.stamps import PART_TARGET_US, Rendition
 
 MEDIA_PLAYLIST_NAME = "media.m3u8"
+# For a player that stays at one edge. It has no parts, and a discontinuity after each of that edge's gaps, because
+# Chromium's player fails at a longer hole than 2 s.
+LOCAL_PLAYLIST_NAME = "segments.m3u8"
 CONTENT_TYPE = "application/vnd.apple.mpegurl"
 _PART_TARGET_S = PART_TARGET_US / 1e6
 _LOW_LATENCY_HEADER = (
@@ -45,23 +48,25 @@ def _create_placeholder(segment: Segment) -> Segment:
     return placeholder
 
 
-def render_media_playlist(window: SegmentWindow, other_renditions: Sequence[str] = ()) -> bytes:
+def render_media_playlist(window: SegmentWindow, other_renditions: Sequence[str], is_local: bool) -> bytes:
     """`other_renditions` has the names of the other channels of the program."""
     segments, (open_index, part_index) = window.list_segments(), window.position
     if not window.count_complete_segments():
         segments.insert(0, _create_placeholder(segments[0]))
-    first_segment, has_parts = segments[0], window.has_parts
+    first_segment, has_parts = segments[0], window.has_parts and not is_local
+    discontinuity_index = first_segment.discontinuity_index - first_segment.is_discontinuity
+    discontinuity_index += is_local * (first_segment.loss_count - first_segment.follows_loss)
     lines = [
         f"#EXTM3U\n#EXT-X-VERSION:6\n#EXT-X-TARGETDURATION:{window.target_duration_s}\n",
         _LOW_LATENCY_HEADER * has_parts,
         f"#EXT-X-MEDIA-SEQUENCE:{first_segment.index}\n",
-        f"#EXT-X-DISCONTINUITY-SEQUENCE:{first_segment.discontinuity_index - first_segment.is_discontinuity}\n",
+        f"#EXT-X-DISCONTINUITY-SEQUENCE:{discontinuity_index}\n",
     ]
     remaining_us = sum(segment.duration_us for segment in segments)
     for segment in segments:
         if segment.index == open_index and not (has_parts and segment.parts):
             break
-        lines.append("#EXT-X-DISCONTINUITY\n" * segment.is_discontinuity)
+        lines.append("#EXT-X-DISCONTINUITY\n" * (segment.is_discontinuity or (is_local and segment.follows_loss)))
         lines.append(f"#EXT-X-PROGRAM-DATE-TIME:{_format_date(segment.time_us)}\n")
         if has_parts and remaining_us <= 10**6 * _PART_LISTING_TARGET_COUNT * window.target_duration_s:
             lines += _format_parts(segment)
@@ -78,7 +83,9 @@ def render_media_playlist(window: SegmentWindow, other_renditions: Sequence[str]
     return "".join(lines).encode()
 
 
-def render_multivariant_playlist(renditions: Sequence[tuple[str, Rendition]], base_urls: Sequence[str]) -> bytes:
+def render_multivariant_playlist(
+    renditions: Sequence[tuple[str, Rendition]], base_urls: Sequence[str], playlist_name: str
+) -> bytes:
     """List each rendition, which comes with its channel's name, at each of a session's `base_urls`."""
     lines = ["#EXTM3U\n#EXT-X-VERSION:6\n"]
     for base_url in base_urls:
@@ -86,7 +93,7 @@ def render_multivariant_playlist(renditions: Sequence[tuple[str, Rendition]], ba
             attributes = f"BANDWIDTH={1000 * rendition.peak_kbps},AVERAGE-BANDWIDTH={1000 * rendition.mean_kbps}"
             attributes += f',CODECS="{rendition.codecs}"' * bool(rendition.codecs)
             attributes += f",RESOLUTION={rendition.width}x{rendition.height}" * bool(rendition.width)
-            lines.append(f"#EXT-X-STREAM-INF:{attributes}\n{base_url}/{quote_name(name)}/{MEDIA_PLAYLIST_NAME}\n")
+            lines.append(f"#EXT-X-STREAM-INF:{attributes}\n{base_url}/{quote_name(name)}/{playlist_name}\n")
     return "".join(lines).encode()
 
 

@@ -159,7 +159,8 @@ class HlsService:
         urls = [directory.nodes[edge].http_url if edge < len(directory.nodes) else None for edge in edges]
         base_urls = [f"../../{path}"] * (len(edges) == 1 or not urls[0]) + [f"{url}/v1/{path}" for url in urls if url]
         named_renditions = [(directory.channels[rendition.channel].name, rendition) for rendition in renditions]
-        return playlists.render_multivariant_playlist(named_renditions, base_urls)
+        name = playlists.LOCAL_PLAYLIST_NAME if request.byte_range == _OPEN_RANGE else playlists.MEDIA_PLAYLIST_NAME
+        return playlists.render_multivariant_playlist(named_renditions, base_urls, name)
 
     def _select_second_edge(self, channel: int) -> int:
         """Return the edge to which steering would send the channel's viewers if this one failed."""

@@ -19,10 +19,10 @@ _BLOCKING_TARGET_COUNT = 3  # A request waits for this many target durations (RF
 # While the feed repairs a failure, a playlist that does not block stays available for this long. Most players exit at
 # an error, but wait for an unchanged playlist.
 STALE_PLAYLIST_DURATION_S = 15.0
-# The older segments would not follow a later outline in time, so the edge collects live segments instead.
-_OUTLINE_TIMEOUT_S = HISTORY_TIMEOUT_S / 4
-# A player that comes from another edge or rendition has little buffer, and can continue without a history.
-_CONTINUATION_TIMEOUT_S = _OUTLINE_TIMEOUT_S / 2
+# After this long, a new session waits for three whole segments, from the history or live.
+_NEWEST_SEGMENT_TIMEOUT_S = HISTORY_TIMEOUT_S / 4
+# An outline is small. A player that comes from another edge or rendition has little buffer to wait for it.
+_OUTLINE_TIMEOUT_S = _NEWEST_SEGMENT_TIMEOUT_S / 2
 
 # Takes the content, or the error.
 Answer = Callable[[Content | Exception], None]
@@ -86,8 +86,9 @@ class HlsStream:
     def check_deadlines(self, now_s: float) -> None:
         if self.packager.failure is None:
             self._live_time_s = now_s
-        if now_s >= self._history_time_s + (_CONTINUATION_TIMEOUT_S if self._waiting_requests else _OUTLINE_TIMEOUT_S):
+        if now_s >= self._history_time_s + _OUTLINE_TIMEOUT_S:
             self.packager.add_outline(HistoryOutline([], 0))
+        self.packager.is_history_late = now_s >= self._history_time_s + _NEWEST_SEGMENT_TIMEOUT_S
         if not self.packager.is_open:
             self._open_stream()
         if self._waiting_requests and self._waiting_requests[0].deadline_s <= now_s:
@@ -98,6 +99,7 @@ class HlsStream:
     def _open_stream(self) -> None:
         packager, self.packager.is_open = self.packager, True
         self._viewer = Viewer(packager, self.session_count, packager.find_last_sequence(), PLAYER_KEYFRAME_TIMEOUT_S)
+        self._viewer.accepts_gap = False  # After a gap, the frames before the next keyframe would be useless.
         self._feed.add_viewer(self._viewer)
 
     def _request_history(self, end_sequence: int) -> None:

@@ -39,6 +39,8 @@ class Segment:
     parts: list[Part] = field(default_factory=list)
     duration_us: int = 0
     size_bytes: int = 0
+    follows_loss: bool = False  # Its timestamps jump over a gap at this edge, without a discontinuity of the origin.
+    loss_count: int = 0  # Of the window's segments with `follows_loss`, up to this one.
     is_pending: bool = False  # Its parts are from an outline, and lack their media.
 
     def add_part(self, duration_us: int, data: bytes | None) -> None:
@@ -190,16 +192,21 @@ class SegmentWindow:
             index = segment.discontinuity_index if stamp.is_discontinuity else stamp.discontinuity_index
             time_us = segment.time_us + segment.duration_us
             time_us = max(time_us, end_time_us) if remaining_count == 1 else time_us
-            segment = Segment(segment.index + 1, index, index != segment.discontinuity_index, time_us)
+            is_discontinuity = index != segment.discontinuity_index
+            segment = Segment(segment.index + 1, index, is_discontinuity, time_us, loss_count=segment.loss_count)
             self.segments.append(segment)
 
     def _start_segment(self, frame: Buffer, payload: Buffer, stamp: Stamp, is_decodable: bool = False) -> None:
         is_keyframe = bool(frame[RECORD_OFFSET + 1] & KEYFRAME_FLAG)
-        is_discontinuity = stamp.is_discontinuity
+        segment = Segment(
+            stamp.segment_index, stamp.discontinuity_index, stamp.is_discontinuity, stamp.time_us, is_keyframe
+        )
         if self.segments:
-            is_discontinuity = stamp.discontinuity_index != self.segments[-1].discontinuity_index
-        fields = stamp.segment_index, stamp.discontinuity_index, is_discontinuity, stamp.time_us, is_keyframe
-        self.segments.append(Segment(*fields))
+            previous = self.segments[-1]
+            segment.is_discontinuity = stamp.discontinuity_index != previous.discontinuity_index
+            segment.follows_loss = is_keyframe and not (is_decodable or segment.is_discontinuity)
+            segment.loss_count = previous.loss_count + segment.follows_loss
+        self.segments.append(segment)
         if is_keyframe:
             self._tables = _extract_tables(payload)
             self._start_part(frame, [payload])
