@@ -1,12 +1,9 @@
-import os
-import shutil
-
 import pytest
-from selenium import webdriver
 
 from relaytree.model.scenario import Scenario
 from relaytree.testbed.cluster.launcher import start_cluster
 from tests.support.cluster import create_scenario
+from tests.support.hls.browsers import start_chromium
 
 
 @pytest.fixture
@@ -25,17 +22,5 @@ async def cluster(scenario, tmp_path):
 
 @pytest.fixture
 def browser():
-    options = webdriver.ChromeOptions()
-    options.binary_location = shutil.which("chromium") or ""
-    for name in (
-        "headless",
-        "disable-gpu",
-        "disable-background-networking",
-        "disable-component-update",
-        "no-first-run",
-    ):
-        options.add_argument(f"--{name}")
-    if os.geteuid() == 0:
-        options.add_argument("--no-sandbox")
-    with webdriver.Chrome(options, webdriver.ChromeService(shutil.which("chromedriver"))) as driver:
+    with start_chromium() as driver:
         yield driver

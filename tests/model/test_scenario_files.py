@@ -207,6 +207,13 @@ def test_programs_and_priorities_are_read_and_written(tmp_path, form):
     assert read_scenario(tmp_path / "copy").topology == scenario.topology
 
 
+def test_renditions_with_different_origins_are_rejected(tmp_path):
+    channels = format_channels(("high", "sport", 0), ("low", "sport", 0)).replace("low,origin", "low,other")
+    write_files(tmp_path, nodes=FILES["nodes"] + "other,cloud,origin,400\n", channels=channels)
+    with pytest.raises(InputError, match="expected the origin and backup_origin of the program's first channel"):
+        read_scenario(tmp_path)
+
+
 @pytest.mark.parametrize(
     ("program", "priority", "message"),
     [

@@ -35,11 +35,12 @@ class Playback(NamedTuple):
         times_s = [*(picture.time_s for picture in self.pictures), self.time_s]
         return max(end_s - start_s for start_s, end_s in itertools.pairwise(times_s) if end_s >= start_time_s)
 
-    def find_longest_skip_s(self) -> float:
-        """Return the most media time that passed between two pictures, beyond the real time."""
+    def find_longest_skip_s(self, start_time_s: float = 0.0) -> float:
+        """Return the most media time between two consecutive pictures."""
         return max(
-            later.media_time_s - earlier.media_time_s - (later.time_s - earlier.time_s)
+            later.media_time_s - earlier.media_time_s
             for earlier, later in itertools.pairwise(self.pictures)
+            if later.time_s >= start_time_s
         )
 
 

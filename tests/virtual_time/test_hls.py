@@ -1,0 +1,368 @@
+"""HLS sessions in the whole system. The checker judges the reservations, and a channel of records beside them."""
+
+import asyncio
+import itertools
+import shutil
+import time
+from functools import partial
+from urllib.parse import urljoin
+
+import aiohttp
+import msgspec
+import pytest
+
+from relaytree.client import Client
+from relaytree.model.records import RecordKind
+from relaytree.testbed.history.manifest import LoadSettings
+from tests.support.cluster import assert_passed
+from tests.support.hls import sources
+from tests.support.hls.clients import (
+    Recording,
+    check_playlist,
+    check_recordings,
+    fetch,
+    follow_playlist,
+    open_session,
+    parse_playlist,
+)
+from tests.support.virtual_time import simulate_scenario
+
+pytestmark = pytest.mark.skipif(shutil.which("ffmpeg") is None, reason="ffmpeg is not installed")
+
+WARM_UP_S = 9.3  # The origin then has a whole history.
+
+
+@pytest.fixture(scope="module")
+def clip_path(tmp_path_factory):
+    return sources.encode_clip(tmp_path_factory.mktemp("hls") / "clip.ts", 70)
+
+
+class Session:
+    """The publishers and players of one script."""
+
+    def __init__(self, run, http: aiohttp.ClientSession) -> None:
+        self.cluster, self.injector, self.http, self.tasks = run.cluster, run.injector, http, []
+
+    def publish(self, clip_path, channel="news", origin="origin-1") -> asyncio.Task:
+        url = sources.get_publisher_url(self.cluster, origin, channel)
+        self.tasks.append(task := asyncio.create_task(sources.publish_clip(url, clip_path)))
+        return task
+
+    async def open_session(self, edge, name="news", collection="channels") -> list[str]:
+        return await open_session(self.http, sources.get_index_url(self.cluster, edge, name, collection))
+
+    def follow(self, url, is_low_latency=True) -> Recording:
+        self.tasks.append(asyncio.create_task(follow_playlist(url, recording := Recording(), is_low_latency)))
+        return recording
+
+    async def count_viewers(self, edge, channel="news") -> int:
+        return (await self.cluster.fetch_status(edge))["channels"].get(channel, {}).get("viewer_count", 0)
+
+
+async def run_script(script, arguments, run):
+    async with aiohttp.ClientSession() as http:
+        session = Session(run, http)
+        try:
+            return await script(session, *arguments)
+        finally:
+            for task in session.tasks:
+                task.cancel()
+            await asyncio.gather(*session.tasks, return_exceptions=True)
+
+
+def simulate(directory, duration_s, script, *arguments, **scenario_options):
+    load = LoadSettings(warm_up_s=1, channel_share=0.2)
+    scenario, script = sources.create_scenario(**scenario_options), partial(run_script, script, arguments)
+    report, result = simulate_scenario(scenario, directory / "run", duration_s, script, load)
+    assert_passed(report)
+    return result
+
+
+def join_media(recording: Recording) -> bytes:
+    return b"".join(recording.media.values())
+
+
+def find_longest_wait_s(recording: Recording) -> float:
+    """Return the longest time for which the playlist did not change."""
+    changes = [next(group)[0] for _, group in itertools.groupby(recording.playlists, lambda entry: entry[1])]
+    return max(later - earlier for earlier, later in itertools.pairwise(changes))
+
+
+async def start_at_each_edge(session, clip_path):
+    session.publish(clip_path)
+    await asyncio.sleep(WARM_UP_S)
+    start_durations_s, recordings = [], []
+    for edge in sources.EDGES:
+        start_time_s = time.monotonic()
+        url, _ = await session.open_session(edge)
+        start_durations_s.append(time.monotonic() - start_time_s)
+        recordings.append(session.follow(url, is_low_latency=edge != "edge-3"))
+        await asyncio.sleep(0.7)
+    async with (
+        Client(session.cluster.tokens["view"]) as client,
+        client.subscribe(session.cluster.urls["edge-1"], "news", start_at_keyframe=True) as subscription,
+    ):
+        records = []
+        while len(records) < 6 * sources.FPS:
+            records += await subscription.read_records()
+    return start_durations_s, recordings, records
+
+
+def test_cold_edges_start_from_the_origins_history_and_serve_the_publishers_bytes(tmp_path):
+    options = sources.VIDEO_OPTIONS.replace("300k", "2600k")
+    clip_path = sources.encode_clip(tmp_path / "clip.ts", 25, options, "640x360")
+    start_durations_s, recordings, records = simulate(tmp_path, 20, start_at_each_edge, clip_path, bitrate_kbps=2900)
+    assert max(start_durations_s) < 1.0
+    assert len(set(check_recordings(*recordings).values())) == 1
+    stream = b"".join(frame.payload for frame in sources.split_clip(clip_path))
+    for recording in recordings:
+        assert not recording.errors
+        assert sum(segment.uri is not None for segment in parse_playlist(recording.playlists[0][1]).segments) >= 3
+        assert len(join_media(recording)) > len(stream) / 3 and join_media(recording) in stream
+    assert find_longest_wait_s(recordings[0]) < 0.6
+    assert {record.kind for record in records} == {RecordKind.FRAME}
+    assert b"".join(record.payload for record in records) in stream
+
+
+async def interrupt_source(session, clip_path, event):
+    encoder = session.publish(clip_path)
+    if event in ("failover", "switchover"):
+        await asyncio.sleep(0.7)
+        session.publish(clip_path, origin="origin-2")
+    await asyncio.sleep(WARM_UP_S)
+    urls = [(await session.open_session(edge))[0] for edge in sources.EDGES[:2]]
+    recordings = [session.follow(urls[0]), session.follow(urls[1], is_low_latency=False)]
+    await asyncio.sleep(3)
+    if event == "encoder restart":
+        encoder.cancel()
+        await asyncio.sleep(1)
+        session.publish(clip_path)
+    elif event == "switchover":
+        await session.injector.terminate_process("node:origin-1")
+    else:
+        fault = await session.injector.apply_fault("kill", "node:origin-1")
+        if event == "origin restart":
+            await asyncio.sleep(1)
+            await session.injector.undo_fault(fault)
+            while await session.cluster.fetch_unready_reason("origin-1"):
+                await asyncio.sleep(0.1)
+            session.publish(clip_path)
+    await asyncio.sleep(4)
+    recordings.append(session.follow((await session.open_session("edge-3"))[0]))
+    await asyncio.sleep(6)
+    return recordings
+
+
+@pytest.mark.parametrize("event", ["encoder restart", "origin restart", "failover", "switchover"])
+def test_numbers_rise_with_one_discontinuity_when_the_source_changes(tmp_path, clip_path, event):
+    recordings = simulate(tmp_path, 30, interrupt_source, clip_path, event)
+    numbers = check_recordings(*recordings)
+    playlists = [parse_playlist(text) for recording in recordings for _, text in recording.playlists]
+    fetched_indexes = {int(name.split(".")[0]) for recording in recordings for name in recording.media}
+    first_number, second_number = sorted({numbers[index] for index in fetched_indexes & numbers.keys()})
+    if event == "encoder restart":
+        assert second_number == first_number + 1 and len(numbers) == max(numbers) - min(numbers) + 1
+    first_index = min(index for index, number in numbers.items() if number == second_number)
+    parts_recording, segments_recording, _ = recordings
+    segments = [segment for playlist in playlists for segment in playlist.segments]
+    assert {segment.discontinuity for segment in segments if segment.uri == f"{first_index}.ts"} == {True}
+    assert {f"{first_index}.0.ts", f"{first_index + 3}.0.ts"} <= parts_recording.media.keys()
+    gap_names = {segment.uri for playlist in playlists for segment in playlist.segments if segment.gap_tag}
+    # A player of whole segments gets every one, also the last before the change.
+    assert {
+        f"{index}.ts" for index in numbers if min(numbers) + 1 < index < max(numbers) - 1
+    } - gap_names <= segments_recording.media.keys()
+    assert not segments_recording.errors
+    assert find_longest_wait_s(parts_recording) < (5 if event == "origin restart" else 2.5)
+
+
+async def lose_frames(session, clip_path):
+    session.publish(clip_path)
+    await asyncio.sleep(WARM_UP_S)
+    recordings = [session.follow((await session.open_session(edge))[0]) for edge in sources.EDGES[:2]]
+    await asyncio.sleep(2)
+    fault = await session.injector.apply_fault("pause", "node:edge-1")
+    await asyncio.sleep(5)
+    await session.injector.undo_fault(fault)
+    await asyncio.sleep(8)
+    return recordings
+
+
+def test_lost_frames_become_gaps_without_changing_the_numbers(tmp_path, clip_path):
+    damaged, whole = simulate(tmp_path, 26, lose_frames, clip_path)
+    numbers = check_recordings(damaged, whole)
+    assert len(set(numbers.values())) == 1 and len(numbers) == max(numbers) - min(numbers) + 1
+    segments = [segment for _, text in damaged.playlists for segment in parse_playlist(text).segments]
+    assert any(part.gap == "YES" for segment in segments for part in segment.parts)
+    assert not any("GAP" in text for _, text in whole.playlists)
+    assert list(damaged.media)[-10:] == list(whole.media)[-10:]
+    # A segment continues only up to its first loss, because later pictures could not be decoded.
+    for name in damaged.media:
+        segment_index, part_index, _ = name.split(".")
+        assert part_index == "0" or f"{segment_index}.{int(part_index) - 1}.ts" in damaged.media
+
+
+async def crash_edge(session, clip_path):
+    session.publish(clip_path)
+    await asyncio.sleep(WARM_UP_S)
+    first_url, second_url = await session.open_session("edge-1", collection="watch")
+    first_recording = session.follow(first_url)
+    await asyncio.sleep(2.7)
+    edges = [
+        next(edge for edge in sources.EDGES if url.startswith(session.cluster.urls[edge]))
+        for url in (first_url, second_url)
+    ]
+    viewer_counts = [await session.count_viewers(edge) for edge in edges]
+    await session.injector.apply_fault("kill", f"node:{edges[0]}")
+    crash_time_s, second_recording = time.monotonic(), session.follow(second_url)
+    await asyncio.sleep(4)
+    return viewer_counts, await session.count_viewers(edges[1]), crash_time_s, first_recording, second_recording
+
+
+def test_session_continues_at_the_second_edge_without_a_missing_part(tmp_path, clip_path):
+    viewer_counts, second_count, crash_time_s, first, second = simulate(tmp_path, 20, crash_edge, clip_path)
+    assert (viewer_counts, second_count) == ([1, 0], 1)
+    check_recordings(first, second)
+    assert not second.errors and second.playlists[0][0] < crash_time_s + 1
+    stream = b"".join(frame.payload for frame in sources.split_clip(clip_path))
+    assert b"".join((first.media | second.media).values()) in stream
+
+
+async def stop_polling(session, clip_path):
+    session.publish(clip_path)
+    await asyncio.sleep(WARM_UP_S)
+    polled_urls, idle_urls = [await session.open_session("edge-1") for _ in range(2)]
+    recording = session.follow(polled_urls[0], is_low_latency=False)
+    viewer_counts = [await session.count_viewers("edge-1")]
+    await asyncio.sleep(30)
+    viewer_counts.append(await session.count_viewers("edge-1"))
+    answers = [await fetch(session.http, url) for url in idle_urls]
+    session.tasks[-1].cancel()
+    await asyncio.sleep(30)
+    return viewer_counts, recording, answers, (await session.cluster.fetch_status("edge-1"))["channels"]
+
+
+def test_session_counts_while_it_polls_and_then_expires_at_both_edges(tmp_path, clip_path):
+    viewer_counts, recording, answers, channels = simulate(tmp_path, 10, stop_polling, clip_path)
+    assert viewer_counts == [2, 1] and not recording.errors
+    assert [(status, msgspec.json.decode(body)["reason"]) for status, body in answers] == [(403, "session_expired")] * 2
+    assert "news" not in channels
+
+
+async def misuse_session(session, clip_path):
+    for channel in ("news", "sport-high"):
+        session.publish(clip_path, channel)
+    await asyncio.sleep(WARM_UP_S)
+    url, second_url = await session.open_session("edge-1")
+    await session.open_session("edge-1", "sport-high")
+    token = url.split("/")[-3]
+    forged_token = token[:5] + ("B" if token[5] == "A" else "A") + token[6:]
+    unlisted_edge = next(edge for edge in sources.EDGES[1:] if not second_url.startswith(session.cluster.urls[edge]))
+    urls = {
+        "other channel": url.replace("/news/", "/sport-high/"),
+        "forged": url.replace(token, forged_token),
+        "unlisted edge": url.replace(session.cluster.urls["edge-1"], session.cluster.urls[unlisted_edge]),
+        "no token": sources.get_index_url(session.cluster, "edge-1", "news").partition("?")[0],
+        "records": sources.get_index_url(session.cluster, "edge-2", "records"),
+        "no publisher": sources.get_index_url(session.cluster, "edge-2", "sport-low"),
+        "unknown": sources.get_index_url(session.cluster, "edge-2", "weather"),
+        "full edge": sources.get_index_url(session.cluster, "edge-1", "news"),
+    }
+    statuses = {name: (await fetch(session.http, url))[0] for name, url in urls.items()}
+    recordings = [session.follow(url) for _ in range(20)]
+    await asyncio.sleep(30)
+    return statuses, recordings
+
+
+def test_session_is_one_viewer_of_one_channel(tmp_path, clip_path):
+    statuses, recordings = simulate(tmp_path, 15, misuse_session, clip_path, viewer_egress_mbps=1.3)
+    assert statuses == {
+        **dict.fromkeys(["other channel", "forged", "unlisted edge"], 403),
+        "no token": 401,
+        "records": 409,
+        "no publisher": 503,
+        "unknown": 404,
+        "full edge": 503,
+    }
+    media_s = 0.4 * sum(len(recording.media) for recording in recordings)
+    assert 30 < media_s < 3 * 30
+    assert {status for recording in recordings for _, status in recording.errors} == {429}
+
+
+async def watch_program(session, clip_paths):
+    for channel, clip_path in clip_paths.items():
+        session.publish(clip_path, channel)
+        await asyncio.sleep(0.3)
+    await asyncio.sleep(WARM_UP_S)
+    list_url = f"{session.cluster.urls['edge-2']}/v1/channels.m3u?token={session.cluster.tokens['view']}"
+    lines = (await fetch(session.http, list_url))[1].decode().splitlines()
+    entries, variants, recordings = dict(zip(lines[1::2], lines[2::2], strict=True)), {}, {}
+    for name in ("sport", "radio 1"):
+        async with session.http.get(entries[f"#EXTINF:-1,{name}"]) as response:
+            text = await response.text()
+        playlists = parse_playlist(text).playlists
+        variants[name] = text
+        for variant in playlists[: len(playlists) // 2]:
+            recordings[variant.uri.split("/")[-2]] = session.follow(urljoin(str(response.url), variant.uri), False)
+    await asyncio.sleep(8)
+    return lines[0], list(entries), variants, recordings
+
+
+def test_channel_list_leads_to_aligned_renditions_and_to_radio(tmp_path, clip_path):
+    low_options = sources.VIDEO_OPTIONS.replace("300k", "100k -profile:v baseline")
+    clip_paths = {
+        "sport-low": sources.encode_clip(tmp_path / "low.ts", 25, low_options, "160x90"),
+        "sport-high": clip_path,
+        "radio 1": sources.encode_clip(tmp_path / "radio.ts", 25, "-vn -c:a aac -b:a 128k"),
+    }
+    header, entries, variants, recordings = simulate(tmp_path, 10, watch_program, clip_paths)
+    assert [header, *entries] == [
+        "#EXTM3U",
+        *(f"#EXTINF:-1,{name}" for name in ("records", "news", "sport", "radio 1")),
+    ]
+    infos = [variant.stream_info for text in variants.values() for variant in parse_playlist(text).playlists]
+    assert [(info.codecs, info.resolution) for info in infos] == [
+        *[("avc1.64000d,mp4a.40.2", (320, 180)), ("avc1.42c00c,mp4a.40.2", (160, 90))] * 2,
+        *[("mp4a.40.2", None)] * 2,
+    ]
+    for info, recording in zip((infos[0], infos[1], infos[4]), recordings.values(), strict=True):
+        assert not recording.errors
+        segments = [segment for _, text in recording.playlists for segment in check_playlist(text).segments]
+        rates = [
+            8 * len(recording.media[entry.uri]) / entry.duration for entry in segments if entry.uri in recording.media
+        ]
+        assert 0.85 < info.bandwidth / max(rates) < 1.15
+    high, low = (check_recordings(recordings[name]) for name in ("sport-high", "sport-low"))
+    common_indexes = high.keys() & low.keys()
+    assert len(common_indexes) > 5
+    for index in common_indexes:
+        assert high[index] == low[index]
+    for name in recordings["sport-high"].media.keys() & recordings["sport-low"].media.keys():
+        times_s = [
+            sources.read_first_decoding_time_s(recordings[key].media[name]) for key in ("sport-high", "sport-low")
+        ]
+        assert times_s[0] == pytest.approx(times_s[1], abs=0.1)
+
+
+async def stop_one_encoder(session, clip_path):
+    channels = "sport-high", "sport-low"
+    encoders = [session.publish(clip_path, channel) for channel in channels]
+    await asyncio.sleep(0.7)
+    for channel in channels:
+        session.publish(clip_path, channel, "origin-2")
+    await asyncio.sleep(WARM_UP_S)
+    recordings = [session.follow(url) for url in (await session.open_session("edge-1", "sport"))[:2]]
+    await asyncio.sleep(2)
+    encoders[0].cancel()
+    await asyncio.sleep(16)
+    publishers = (await session.cluster.fetch_status("origin-2"))["publishers"]
+    return recordings, [publishers[channel]["is_active"] for channel in channels]
+
+
+def test_program_follows_a_rendition_to_its_backup_origin_and_stays_aligned(tmp_path, clip_path):
+    (high, low), activities = simulate(tmp_path, 10, stop_one_encoder, clip_path)
+    assert activities == [True, True]
+    check_recordings(high)
+    check_recordings(low)
+    names = list(high.media)[-16:-1]
+    assert [high.media[name] for name in names] == [low.media.get(name) for name in names]
