@@ -34,7 +34,7 @@ Periodic channels do not get this: one failure touches most of an edge's 30 link
 
 `simulate` now plays each edge's failure on the real subscriptions at the end of an outage. It found:
 
-- **Short spare on origin links,** for 2 to 4 pairs before these changes and up to 64 after them. Those links have no join headroom that could absorb
+- **Short spare on origin links,** for up to 64 pairs. Before these changes, 2 to 4 pairs had no repair, which I did not trace. Those links have no join headroom that could absorb
   a raised descriptor. The 4% above removed it.
 - **Viewers at a gateway** of the channels that it relays need no admission, so no limit bounds them. The spare covers two channels, as before, but the
   scene headroom of other links now hides less of an excess. The test of any number of joins leaves those viewers out.
