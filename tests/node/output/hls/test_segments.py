@@ -195,6 +195,7 @@ def test_playlist_for_one_edge_has_a_discontinuity_after_each_gap():
     recording = record_edge(frames, {260, *range(470, 560)}, "segments.m3u8")
     assert [len(list(group)) for _, group in itertools.groupby(check_recordings(recording).values())] == [6, 6, 8]
     assert not any("PART" in text for _, text in recording.playlists)
+    assert len(collect_segments(recording)) == 16
 
 
 def read_first_timestamps(recording, frames_start_s):

@@ -48,6 +48,19 @@ def _create_placeholder(segment: Segment) -> Segment:
     return placeholder
 
 
+def _is_remainder(window: SegmentWindow, segment: Segment) -> bool:
+    """Return whether an interruption has cut the complete `segment` short.
+
+    It is listed only after the interruption. If Chromium's player has stalled by then, so little media before a hole
+    does not restart it.
+    """
+    following = window.get_segment(segment.index + 1)
+    is_short = 2 * segment.duration_us < 10**6 * window.target_duration_s
+    return any(part.data is None for part in segment.parts) or (
+        is_short and (following is None or following.is_discontinuity)
+    )
+
+
 def render_media_playlist(window: SegmentWindow, other_renditions: Sequence[str], is_local: bool) -> bytes:
     """`other_renditions` has the names of the other channels of the program."""
     segments, (open_index, part_index) = window.list_segments(), window.position
@@ -72,7 +85,8 @@ def render_media_playlist(window: SegmentWindow, other_renditions: Sequence[str]
             lines += _format_parts(segment)
         remaining_us -= segment.duration_us
         if segment.index < open_index:
-            lines.append("#EXT-X-GAP\n" * (not segment.size_bytes))
+            is_gap = not segment.size_bytes or (is_local and _is_remainder(window, segment))
+            lines.append("#EXT-X-GAP\n" * is_gap)
             lines.append(f"#EXTINF:{segment.duration_us / 1e6:.5f},\n{segment.index}.ts\n")
     if has_parts and not window.is_closed:
         lines.append(f'#EXT-X-PRELOAD-HINT:TYPE=PART,URI="{open_index}.{part_index}.ts"\n')
