@@ -19,7 +19,8 @@ from tests.support.waiting import wait_until
 EDGE, WAITING_EDGE = 1, 2
 
 
-async def test_epoch_that_does_not_affect_a_node_waits_for_its_next_request():
+async def test_epoch_that_does_not_affect_a_node_waits_for_its_next_request(monkeypatch):
+    monkeypatch.setattr("relaytree.controller.frontend.distributor.MAX_BROADCAST_NODE_COUNT", 2)
     plan, distributor = dataclasses.replace(create_empty_plan(create_topology()), epoch=1), Distributor()
     distributor.apply_delta(compute_snapshot(plan), "hash")
     messages = {EDGE: [], WAITING_EDGE: []}

@@ -38,8 +38,8 @@ class NodeSession:
 class Distributor:
     """Sends each node at most one update at a time, built when its connection can take it, so nothing queues here.
 
-    An epoch goes at once to the nodes that it concerns, and to those that wait for one. Any other node gets it with the
-    acknowledgement of its next report or heartbeat, for which it wakes up anyway.
+    An epoch goes at once to the nodes that it concerns, and to those that wait for one. In a large network, any other
+    node gets it with the acknowledgement of its next report or heartbeat, for which it wakes up anyway.
 
     A starting node first waits for an epoch that the leader planned after the node's hello. That epoch is at least as
     new as any that an earlier process of the node adopted, and it names an origin's incarnation.
@@ -100,7 +100,8 @@ class Distributor:
             pairs = ((channel, node) for node, channels in self.blocked_channels.items() for channel in channels[:2])
             paths = (self.builder.list_path(*pair) for pair in islice(pairs, _MAX_PRIORITIZED_PATH_COUNT))
             self._first_sessions |= {self.sessions[node]: None for node in chain(*paths) if node in self.sessions}
-        if delta.lost_nodes is not None or delta.lost_trunks is not None:  # Any node's next join may depend on it.
+        has_loss_changed = delta.lost_nodes is not None or delta.lost_trunks is not None  # Any join may depend on it.
+        if has_loss_changed or len(self.builder.plan.topology.nodes) <= MAX_BROADCAST_NODE_COUNT:
             nodes += self.sessions
         self.schedule_updates([*(self.sessions[node] for node in nodes), *self._start_epochs])
 
