@@ -50,8 +50,9 @@ and 16 with sparse links and checks as before. All 14 fail in both, by a late fi
 | and longer control timeouts; 0.004 | 2,300 | 100% live, 5 streams ended, 3 refusals | 16; 2.5; 2.3; 1.4; 1.8 |
 | the same; 0.01 | 5,300 | 1% live | 26; 2.1; 1.3; 1.3; 0.4 |
 | and sparse links, the compiled path and the refusal of joins on a saturated host; 0.01 | 5,400 | 36% live | 21; 2.0; 2.3; 1.7; 2.0 |
+| the final version; 0.004, for 100 s | 2,600 | 100% live, p99 140 to 200 ms; 79 refusals and 1 ended stream during the first joins | about 78% of the host in all |
 
-These runs had the profiler on, and the last one also counted events. It saturated at about 2,500 pairs, while 170 joined each second. Each edge then had
+The first joins of the last run coincided with tests and a type check on the same host. The other runs had the profiler on, and the fourth also counted events. It saturated at about 2,500 pairs, while 170 joined each second. Each edge then had
 25 polls, 8 checks, 7.5 channel updates, 2.4 epochs and 2.6 reports a second. Over half of the polls were at nodes with a join or a move under way. No function
 has over 7% of the time by itself. A share of 0.01 needs about a third less: fewer messages for each join, or a poll that makes fewer Python calls.
 
@@ -59,6 +60,7 @@ has over 7% of the time by itself. A share of 0.01 needs about a third less: few
 
 - **Huge pages for the heap.** Half of a slice's nodes collapsed 12 MiB each: 415, 338 and 293 µs a wake-up, against 423, 355 and 310. That is 2 to 5%.
 - **A report only after an epoch that lowers a limit.** A repair behind a full trunk then ended a stream. Any change of a node's links is reported again.
+- **Delaying unaffected nodes' epochs in every network.** An operator's epoch that changes nothing then took up to 1 s, instead of 0.14 s. Up to 128 nodes now get each at once.
 - **Counting pauses to find sparse links.** The heartbeats that fill a pause hide it. The channels' declared frame rates decide instead.
 - **Sleeping through the tick**, as an origin does, so that control messages and timers share its wake-up and no timer is set. A 120-edge slice switched every 4 s:
   1.32, 1.25, 1.39 and 1.42% of a core with timers, and 1.15, 1.36, 1.27 and 1.41% with sleeps. The end of a sleep is a wake-up too.
