@@ -1,0 +1,1 @@
+"""HLS in a real browser, and its cost at an edge."""
