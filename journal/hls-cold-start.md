@@ -2,7 +2,7 @@
 
 ## Problem
 
-Chromium's player fails with `DEMUXER_ERROR_COULD_NOT_PARSE` on a live playlist of under three segments. A cold edge has only the frames since the
+Chromium's player failed on the prototype's live playlists of under three segments. A cold edge has only the frames since the
 latest keyframe, and needs 4 to 6 s for the rest.
 
 A longer replay buffer would cost every node 2.7 times its memory, for every channel. A copy from a peer over HTTP would bypass the

@@ -35,5 +35,10 @@ with one edge. They are recognized by `Range: bytes=0-`, which no script-based p
 Chromium's player also failed after an outage of 4 s, with "Unable to seek past gap in buffered ranges", although the missing segments had
 `EXT-X-GAP`. A discontinuity avoids that, but edges with different gaps would count differently. A player that never changes its edge can
 have them, so those two get a media playlist of their own.
-It still hung in 2 of 14 outages: it had stalled, and then got a segment of one part before the hole, which was too little to restart it. That
+It still hung in 2 of 13 outages: it had stalled, and then got a segment of one part before the hole, which was too little to restart it. That
 playlist now lists such a remainder as a gap.
+
+## Open
+
+- Single runs of hls.js on a less busy machine had a latency of 1.6 to 2.0 s. Shorter parts would lower it, at more requests.
+- After a crash hls.js appends the playing GOP again. In 3 of 5 single runs the picture then skipped about 0.8 s.
