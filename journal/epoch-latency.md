@@ -64,12 +64,14 @@ the last change in the table.
 
 **A storm saturated the frontends and the leader**, which the first benchmark omits: 0.8 epochs a second, joins after 6 s, and an election. Each large report
 is decoded by two frontends and twice by each planner. A fixed lower rate for all nodes would delay a healthy gateway's joins, so a frontend now
-throttles only the senders of large reports, and only while those exceed its budget.
+throttles only the senders of large reports, and only while those exceed its budget. With that and the threads below, the same benchmark saved 3.8 epochs a second,
+answered joins within 2.0 s and repairs within 1.3 s, and had no election. An earlier attempt was void: other work raised the machine's load average to 368, the
+processes got 0.13 cores each, and elections followed each other for a minute.
 
 **A cold start at 10x started all nodes within two minutes, but had no plan of all pairs after three.** Its first ten epochs took a minute, with three elections, each of
 which discarded an engine. Origins wait for an epoch, so all 30,000 channels lacked a publisher, and listing those problems holds the event loop for
 about 0.4 s, extrapolated from 44 ms for 3,000. That is the election timeout; I did not prove that it was the cause. The sample now runs in threads, and an
-epoch serves at most 6,000 channels.
+epoch serves at most 6,000 channels. The run was not repeated with these changes.
 
 ## What failed, and what is left
 
