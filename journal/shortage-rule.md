@@ -19,6 +19,7 @@ a sign of a queue. The rows are cumulative: every edge at 90%, on the node cores
 | before | 4 | 62% | 79% | 51 | 1,072 |
 | one selection, retry budget, moves above a measured capacity one at a time | 8 | 72% | 82% | 37 | 608 |
 | no repair for 10 s, instead of 2 s, after two paths were short; held channels checked at every check | 8 | 75% | 83% | 33 | 177 |
+| for 5 s, and only if both were short at the same time (kept) | 8 | 76% | 83% | 33 | 214 |
 
 | option that was not kept | result |
 | --- | --- |
@@ -57,6 +58,22 @@ two samples exist. The profile of the collapsed state, on 21 cores:
 | 20% | probes, tunnels and TLS handshakes with the frontends | Timeouts grow with the wait; see [idle nodes](idle-nodes.md). |
 
 Joins that an edge had admitted were also refused by saturated ancestors, or dropped before their viewer's retry, so their work was lost. They now complete.
+
+With these changes, the same run (`whole_network.py local --seed 31 --pair-share 0.05`, 32 vCPUs, once each) had 943 live pairs instead of 229, and
+rising, with 3,231 ends instead of 2,136. The target of 4,000 is missed. The ramp still overshoots: the first join of each of 1,200 edges is admitted before
+any sample exists. Afterwards, 7,000 refusals a second and their clients take about 9 cores, and keep the wait at 12 to 20 ms. A cheaper refusal, and
+a limit on the first joins that does not refuse them on a healthy host, are the next steps.
+
+## Random faults and the benchmark
+
+| `relaytree search`, failed seeds | before | after |
+| --- | ---: | ---: |
+| `--only throttle`, seeds 9000 to 9039 | 16 | 17; 19 when any two shortages within 10 s stopped repairs |
+| `--only slow`, seeds 9100 to 9115 | 3 | 3 |
+
+So the rule has not lowered the share of failed seeds. "After" includes other changes of the same period, and four of the seeds chose the 5 s.
+On virtual time, `benchmarks.overload --case edges-throttle` went from 59% to 71% served throughout, and from 83% to 84% in the mean second.
+`edges-slow` went from 85% to 86%. Neither was repeated on real processes.
 
 ## Replays
 
