@@ -59,3 +59,36 @@ The machine was shared, with load averages of 25 to 100, and equal runs differed
 | first start after an installation, s | the same | 8 to 16, unless `relaytree compile` has run |
 
 Local clusters load the kernels once, before the supervisor forks.
+
+## Against the targets
+
+Medians (worst) of three alternating runs unless stated otherwise, with a load average of 40 to 200 on the 32 vCPUs. Each run ends 7 s after its start,
+so it pays for preparing huge pages (2 to 7% of a core) and gains almost nothing from them. No run with a finished replacement was repeated.
+
+| measure | target | 5a5796e, two runs | now | met |
+| --- | --- | --- | --- | --- |
+| `edge`, Gbit/s per core over nginx | 2.5 | 11.8 / 7.0 = 1.7 | 14.1 (12.8) / 7.6 = 1.9 | no |
+| `gateway` | 2.5 | 13.8 / 8.4 = 1.6; one run lost frames | 16.0 (11.0) / 8.5 = 1.9 | no |
+| `fan-out` | 4 | 21.4 / 9.2 = 2.3 | 33.9 (28.5) / 9.9 = 3.4 | no |
+| `gateway` with TLS over nats-server, both saturated; two runs | 1.5 | | 8.3 (7.6) / 5.3 = 1.6; under more load 1.3 | narrowly |
+| `gateway-viewers`, busiest thread; one run each, without loss | 0.6 | lost frames | 0.53; with TLS 0.68 | without TLS |
+| 25 Gbit/s with TLS, p99; one run on 4 CPUs instead of 8 | 25 ms | | 653 ms, without loss | no |
+| slowest probe at saturation; four runs | 50 ms | | 23, 47, 49 and 52 ms | narrowly not |
+| `thin`, % of a core | 2.5 | | 2.2 and 2.6 with a p99 of 26 ms; 5.5 with one of 7 ms | only with the long tick |
+
+A series beside a cluster of 1,216 nodes was much worse: `edge` gave 5.3 to 7.1 against nginx's 7.1, `line-rate` failed, and `gateway-viewers` did not start.
+The C relay's p99 reached 2 s there too, but its throughput per core held. I have not excluded that preparing huge pages on the node's only CPU added to this.
+One `fan-out` run above had a p99 of 1.1 s and one `gateway` run 0.3 s, for no known reason.
+
+## Distance to the roofline
+
+The C relay, which copies, reached 16.4 to 19.5 Gbit/s per core on `edge`, and at 5a5796e's runs 20.8 on `gateway` and 22.4 on `fan-out`. So the node has about
+three quarters of it on the first two, and exceeds it on the third by splicing. `perf` on `edge` gave the kernel 66%, the interpreter 27% and the compiled code 4%.
+With TLS, libcrypto and the kernel were 68 to 70% of `gateway`.
+
+| remaining step | evidence |
+| --- | --- |
+| measure after the move to huge pages (`--warm-up 70`), and its effect on delay | `gup_fast_fallback` alone is 9% of `edge`; one pair of runs gained 22% |
+| keep a backlog as ranges, and charge buckets in compiled code | 7% of a core with backlogs, which probably keeps `line-rate` behind once it has any; about 2% for the shapers' steady calls |
+| let the event loop leave all writes to the helpers while it reads | it takes an equal share now, beside decryption and viewers |
+| continue a frame that a read has cut, without the interpreter and a copy | not measured: the load generator writes whole frames, whereas a real network cuts one in each read |
