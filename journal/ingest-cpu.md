@@ -37,3 +37,25 @@ timeouts. That comparison found one difference, in the PCR of a segment that ove
 transport other than HTTP only has to call `BodyParser.receive_chunk`.
 
 Threads would not take ingest off the forwarding loop, because three quarters of the remaining time are in the interpreter.
+
+## Results
+
+The targets of 65 µs per picture and 0.6 core for the busiest origin were **missed**. The host's load average was 20 to 190, and the same code took 115 to 166 µs.
+
+| `python -m benchmarks.ingest --format stream.ts`, µs per picture | runs |
+| --- | --- |
+| `unwatched`, 5a5796e | 177, 182, 171 |
+| `unwatched`, alternating with those; it also numbers HLS parts | 159, 149, 115 |
+| `unwatched`, earlier and alternating: with the callbacks; with the kernels; with the arena | 147; 112; 114 |
+| the same: kernels; arena; fewer calls for each read | 166, 115; 135, 132; 127, 130 |
+| `busiest`, with forwarding and every byte verified | 102 (0.77 core), 112 (0.85 core) |
+
+So the whole origin does not confirm a gain from the arena or from the last change. The release is nearly saturated in `unwatched`, where reads grow and timers
+do not fire, so its figures probably understate its cost. It cannot carry `busiest`.
+
+Eight further runs of `busiest`, among them the only ones with TLS and with records, failed. The one whose error I read got a 503 for a viewer's request, which the
+benchmark does not retry. A node above 75% of its CPU time refuses joins, and all 189 viewers join at once, but I did not confirm that cause.
+
+A picture still takes 3,900 bytecodes in 116 calls, and no function has over 7% of them. The kernel and libc take a fifth of the time, so the roofline is about 20 µs.
+Reaching 65 needs a steady path like the [feeds'](viewer-hot-path.md): rows in which the segmenter, the input and the origin state which pictures need no
+decision. The alternative is to move HTTP and the segmenter to processes of their own.

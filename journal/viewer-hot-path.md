@@ -58,3 +58,45 @@ of a dead neighbour wait, who must all be served within 2 s. Forking workers fro
 
 A worker also queued and copied every frame as soon as its batching time was positive, although a time below one frame interval holds nothing.
 Such frames are now written at once, also from shared memory.
+
+## Results
+
+Two of the three targets were missed. The host's load average was 40 to 190 throughout, so differences under a third say little.
+
+`python benchmarks/relay --profiles viewers`, in µs per frame on one CPU, with every frame verified. Each column is one alternating round.
+
+| relay | before these changes | with them | final code | | |
+| --- | ---: | ---: | ---: | ---: | ---: |
+| node | 59.1 | 30.2 | 34.9 | 35.9 | 34.5 |
+| node, with every frame through its feed | | | 59.3 | 46.2 | 33.3 |
+| nginx | 36.5 | 37.1 | 31.0 | 32.3 | 27.7 |
+| the node's speed over nginx; target 1.3 | 0.62 | 1.23 | 0.89 | 0.90 | 0.80 |
+
+I did not find out why the final rounds are worse than the second one. The node's other threads took 3 to 4 µs per frame in them and nothing before,
+but nginx was also faster. One more round ended because the node refused viewers for CPU time until the benchmark's timeout. The kernel
+had 46% of a profile, so the roofline is about 17 µs.
+
+| `gateway-viewers` on two CPUs, single runs | cores | busiest thread | p99 delay, ms |
+| --- | ---: | ---: | ---: |
+| compiled forwarding alone | 0.98 | 0.66 | 51 |
+| with these changes | 0.89 | 0.59 | 20 |
+
+A further run under a profiler ended a stream. The relay process serves the first 100 of those viewers itself, because they connect before it is busy.
+[The forwarding journal](compiled-forwarding.md) has the final runs: 0.53, and 0.68 with TLS.
+
+`python -m benchmarks.edge per-core node:1500 nats:800`, in HTTPS viewers per core of CPU time:
+
+| server | first round | second | third |
+| --- | ---: | ---: | ---: |
+| this edge | streams ended | 1,758 | 1,742 |
+| 5a5796e, with 1,300 viewers | streams ended | 1,717 | 1,709 |
+| nats-server 2.9.10 | 845 | 880 | 956 |
+
+The first round ran beside a cluster of 1,216 nodes. The edge has 1.8 to 2.0 times nats-server's viewers, against a target of 2.5, and **no measurable gain**
+over the release. Both edges were above their capacity, so they also answered retries. AES and the kernel took half of the release's time, which
+puts the roofline near 2.7 times nats-server at this batching. The target therefore needs the compiled writer.
+
+## Refused requests
+
+A refusal on a new connection takes 0.8 ms: 5,000 bytecodes in 181 calls, of which the largest function has 6%. They are spread over the accept, the
+passing of the descriptor, and the hops between the pool, the worker and the request queue. Only an answer inside the accept would be much cheaper. It was not built.
