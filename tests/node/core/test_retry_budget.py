@@ -63,3 +63,41 @@ def test_joins_at_a_full_relay_retry_within_the_budget_and_return_once_it_has_ti
     assert all("CPU of node-1" in sinks[-2].refusal.message for sinks in cluster.sinks.values())
     use_cpu(0.5, RECOVERY_BOUND_S)
     assert all(map(is_served, cluster.sinks.values()))
+
+
+def cut_contended_chain():
+    """Return the cluster 4 s into a cut of 8 s. Each node runs for 10% of the time, and waits 7 ms at each wake-up."""
+    cluster = start_cluster([2, 2], create_chain(2), channel_count=4, bitrate_kbps=200)
+    network = cluster.network
+
+    def record_contention():
+        now_s = network.now_s
+        for process in network.processes:
+            process.core.record_cpu_times(CpuTimes(0.1 * now_s, 0.8 * now_s, round(115 * now_s)), now_s)
+        network.call_later(SAMPLE_INTERVAL_S, record_contention)
+
+    record_contention()
+    for channel in range(4):
+        cluster.add_viewers(channel, 3)
+    network.run_for(3.0)
+    cluster.partition_network([], [(0, 1)], 8.0)
+    network.run_for(4.0)
+    return cluster
+
+
+def test_unreachable_pairs_on_a_contended_host_return_after_the_heal():
+    cluster = cut_contended_chain()
+    cluster.network.run_for(4.0)
+    assert {sinks[-2].refusal.reason for sinks in cluster.sinks.values()} == {"unreachable"}
+    cluster.network.run_for(RECOVERY_BOUND_S)
+    assert all(map(is_served, cluster.sinks.values()))
+
+
+def test_unreachable_pairs_on_a_contended_host_ask_their_parents_without_a_leader():
+    cluster = cut_contended_chain()
+    cores, cluster.is_planner_running = [process.core for process in cluster.network.processes], False
+    refusal_count = sum(core.state.counters.refused_subscription_count for core in cores)
+    for core in cores:
+        core.set_leader_contact(False)
+    cluster.network.run_for(0.5)
+    assert sum(core.state.counters.refused_subscription_count for core in cores) > refusal_count
