@@ -44,6 +44,24 @@ def test_unreachable_pairs_retry_within_the_budget_and_return_after_the_heal():
     assert all(map(is_served, cluster.sinks.values()))
 
 
+@pytest.mark.xfail(reason="RB1", strict=True, raises=AssertionError)
+def test_repairs_behind_a_cut_retry_within_the_budgets_of_their_links():
+    cluster = start_cluster([2, 2], create_chain(2), channel_count=CHANNEL_COUNT, bitrate_kbps=50)
+    counters = [process.core.state.counters for process in cluster.network.processes]
+    for channel in range(CHANNEL_COUNT):
+        cluster.add_viewers(channel, 3)
+    cluster.network.run_for(3.0)
+    cluster.partition_network([], [(0, 1)], 8.0)
+    cluster.network.run_for(4.0)
+    previous_counts = [node_counters.refused_subscription_count for node_counters in counters]
+    cluster.network.run_for(4.0)
+    refusal_counts = [
+        node_counters.refused_subscription_count - previous_count
+        for node_counters, previous_count in zip(counters, previous_counts, strict=True)
+    ]
+    assert max(refusal_counts) <= 4.1 * MAX_RETRY_RATE * (len(counters) - 1)  # At most one link to each other node.
+
+
 def test_joins_at_a_full_relay_retry_within_the_budget_and_return_once_it_has_time():
     cluster, counters = start_chain()
     network, relay = cluster.network, cluster.network.processes[1].core
