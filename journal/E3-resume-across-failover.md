@@ -1,4 +1,4 @@
-# E3: a resume across an origin failover lost buffered frames (partly fixed)
+# E3: a resume across an origin failover lost buffered frames
 
 **Found by:** an independent tester (a model).
 
@@ -16,7 +16,12 @@ On real processes, 6 of 6 edges then delivered the former origin's 14 frames, in
 
 **Cost:** One field in two messages. Those resumes wait for their replay, 0.4 s in that run, and can get 503 `capacity` like any other.
 
-**Open:** Frames that only nodes beside the edge's new path have are still a gap. That was so in 25 of 38 random trees with a single viewer.
-Fetching them needs a subscription outside the plan's links.
+**Frames beside the path:** In 25 of 38 random trees with a single viewer, only nodes beside the edge's new path had the former origin's frames.
 
-**Test:** `tests/node/forwarding/test_resume_across_failover.py`
+| option | result |
+| --- | --- |
+| fetch them from those nodes | Not built. It needs a subscription outside the plan's links, for at most 3 s of frames that precede a gap anyway. |
+| answer 503 for 2.5 s, so that the client asks another edge | Released to nobody, and removed. The edge cannot know that another one has the frames. If the viewer's former edge has died, none does, and every edge refuses until after the 2 s of a repair. |
+| **add them to the failover's gap** | Chosen. The viewer is live at once, and has one gap like every other. The gap still ends at the new origin's first frame. |
+
+**Test:** `tests/node/core/test_resume_across_failover.py`

@@ -7,8 +7,16 @@ from tests.node.core.test_origin_changes import EDGES, LIMIT_KBPS, ORIGINS, TwoO
 from tests.node.core.test_switchovers import BACKUP, SwitchoverOverlay
 
 
-def resume_after_failover(is_buffered_at_edge, seed):
-    """Return the overlay, the gap of an uninterrupted viewer, and a viewer that has resumed from before it."""
+def list_path_sequences(overlay, node):
+    """Return the sequence numbers of the frames that `node` and its present ancestors have."""
+    channel = overlay.get_process(node).core.state.channels[0]
+    inherited = [] if channel.is_origin else list_path_sequences(overlay, channel.route.active.link.source)
+    return [*channel.buffer, *inherited]
+
+
+@pytest.mark.parametrize("seed", range(1, 9))
+@pytest.mark.parametrize("is_buffered_at_edge", [True, False])
+def test_resume_is_live_at_once_and_its_gap_covers_no_frame_of_its_path(is_buffered_at_edge, seed):
     overlay = TwoOriginOverlay(seed=seed)
     overlay.network.run_for(0.5)
     first_sink = overlay.add_viewer(EDGES[0])
@@ -17,28 +25,19 @@ def resume_after_failover(is_buffered_at_edge, seed):
     overlay.assign_origin(OriginAssignment(ORIGINS[1], overlay.epoch + 1))
     overlay.network.run_for(0.8)
     (expected_gap,) = first_sink.gaps
-    edge = EDGES[0] if is_buffered_at_edge else other_edge
-    sink = overlay.add_viewer(edge, after_sequence=expected_gap.first_sequence - 6)
+    edge, after_sequence = EDGES[0] if is_buffered_at_edge else other_edge, expected_gap.first_sequence - 6
+    sink = overlay.add_viewer(edge, after_sequence=after_sequence)
     overlay.network.run_for(0.4)
-    return overlay, expected_gap, sink
-
-
-@pytest.mark.xfail(reason="E3", strict=True, raises=AssertionError)
-def test_resume_at_an_edge_outside_the_former_tree_is_not_refused():
-    assert [resume_after_failover(False, seed)[2].refusal for seed in range(1, 9)] == [None] * 8
-
-
-@pytest.mark.parametrize("seed", range(1, 9))
-@pytest.mark.parametrize("is_buffered_at_edge", [True, False])
-def test_buffered_frames_precede_the_gap(is_buffered_at_edge, seed):
-    overlay, expected_gap, sink = resume_after_failover(is_buffered_at_edge, seed)
-    if sink.refusal is not None:  # The client asks another edge.
-        assert (is_buffered_at_edge, sink.refusal.reason, sink.gaps) == (False, "capacity", [])
-        sink = overlay.add_viewer(EDGES[0], after_sequence=expected_gap.first_sequence - 6)
+    assert sink.refusal is None
+    path_sequences = list_path_sequences(overlay, edge)
     overlay.network.run_for(1)
-    (gap,) = sink.gaps  # An ancestor may have a frame that was still on its way to the first viewer.
-    assert sink.refusal is None and gap.last_sequence == expected_gap.last_sequence
-    assert gap.first_sequence >= expected_gap.first_sequence
+    (gap,) = sink.gaps
+    former_sequences = [sequence for sequence in path_sequences if sequence <= expected_gap.last_sequence]
+    assert sink.refusal is None and sink.frame_time_s > overlay.network.now_s - 0.3
+    assert gap.last_sequence == expected_gap.last_sequence
+    # An ancestor may have a frame that was still on its way to the first viewer.
+    assert gap.first_sequence >= expected_gap.first_sequence or not (is_buffered_at_edge or former_sequences)
+    assert gap.first_sequence > after_sequence and gap.first_sequence not in former_sequences
 
 
 class ChainOverlay(SwitchoverOverlay):

@@ -33,7 +33,6 @@ PLANNED_REFUSAL_TIMEOUT_S = REPAIR_DURATION_S
 # A publisher that connected just before the request is not yet known at the edge.
 NO_PUBLISHER_TIMEOUT_S = 2 * KEEPALIVE_INTERVAL_S
 _TIMEOUTS_S = (NO_PUBLISHER_TIMEOUT_S, PLANNED_REFUSAL_TIMEOUT_S, ADMISSION_TIMEOUT_S)
-_MIN_FAILOVER_DURATION_S = 2 * KEEPALIVE_INTERVAL_S  # From the last frame of one origin to the first of the other.
 _MIN_INTERVAL_COUNT = 3  # The median of fewer frame intervals can be a pause of the publisher.
 
 
@@ -204,27 +203,19 @@ class Admission:
             return False
         retained = self._data_plane.find_retained_sequences(self._channel)
         requested_sequences = viewer.retained_replay_sequences
-        if not retained or sequence < retained.start:
-            announced_times_us = self._data_plane.get_announced_times_us(self._channel)
-            was_retained = sequence in requested_sequences and sequence in announced_times_us
-            if was_retained or (not retained and self._is_failover_recent(sequence, now_s - viewer.request_time_s)):
-                viewer.was_expired_at_request = False
-            return False
         first_sequences = {replay_limit} if contiguous_sequence > replay_limit else set()
-        if sequence < min(self._data_plane.find_contiguous_start(self._channel, retained.stop - 1), retained.stop):
-            first_sequences.add(sequence)
+        if retained and sequence >= retained.start:
+            if sequence < min(self._data_plane.find_contiguous_start(self._channel, retained.stop - 1), retained.stop):
+                first_sequences.add(sequence)
+        elif sequence in requested_sequences and sequence in self._data_plane.get_announced_times_us(self._channel):
+            viewer.was_expired_at_request = False
+            return False
+        elif retained or replay_limit != self._data_plane.plan.get_assignment(self._channel).epoch << EPOCH_SHIFT:
+            return False  # Otherwise its gap ends at the new origin's first frame, like that of a running stream.
         for first_sequence in sorted(first_sequences - requested_sequences):
             self._data_plane.request_replay(self._channel, first_sequence, Purpose.RESUME)
         requested_sequences |= first_sequences
         return bool(first_sequences)
-
-    def _is_failover_recent(self, sequence: int, request_age_s: float) -> bool:
-        """Return whether edges on other paths may have had the former origin's frame `sequence` at the request."""
-        first_sequence = self._data_plane.plan.get_assignment(self._channel).epoch << EPOCH_SHIFT
-        failover_age_s = (self.last_sequence - first_sequence) / self._definition.fps - request_age_s
-        is_former = sequence < first_sequence == self._data_plane.get_replay_limit(self._channel)
-        is_expired = self._data_plane.find_expiry_time_s(self._channel, sequence) is not None
-        return is_former and not is_expired and failover_age_s < REPLAY_DURATION_S - _MIN_FAILOVER_DURATION_S
 
     def _is_resumption_expired(self, viewer: Viewer, now_s: float) -> bool:
         """Return whether the viewer's `after` was older than the replay buffers at its request, which permits a gap."""
@@ -298,9 +289,6 @@ class Admission:
         if sequence > self.last_sequence:
             message = f"after={viewer.after_sequence} is ahead of {name}, which is at {self.last_sequence}"
             return Refusal("sequence_ahead", message)
-        if self._is_failover_recent(sequence, timeout_s) and not viewer.retained_replay_sequences:
-            message = f"no node on the path to {self._data_plane.plan.name} has frame {sequence} of {name}"
-            return Refusal("capacity", f"{message}, from before its failover; another edge may have it")
         received_count = sum(each >= sequence for each in self._data_plane.get_buffered_frames(self._channel))
         required_count = self.last_sequence - sequence + 1
         if viewer.retained_replay_sequences:  # It would get a gap from the retained frames to the replay limit.
