@@ -13,6 +13,7 @@ from collections.abc import Callable, Iterable
 
 import msgspec
 
+from relaytree.node.ingest.mpegts_health import StreamHealth, check_packets
 from relaytree.node.ingest.mpegts_packets import (
     PACKET_SIZE,
     TICKS_PER_S,
@@ -51,7 +52,7 @@ class TransportStreamSegmenter:
     """Holds little more than `MAX_SEGMENT_SIZE_BYTES`, whatever the input."""
 
     def __init__(self, get_time_s: Callable[[], float] = time.monotonic, versions: TableVersions | None = None) -> None:
-        self._get_time_s = get_time_s
+        self.health, self._get_time_s = StreamHealth(), get_time_s
         self._reader, self._programs = PacketReader(), ProgramMap(versions or TableVersions())
         self._is_table_pid = _encode_pid_set(self._programs.tables)
         self._unclassified_packets = b""  # From the start of a picture whose headers are incomplete.
@@ -73,11 +74,16 @@ class TransportStreamSegmenter:
     def has_open_segment(self) -> bool:
         return bool(self._parts or self._unclassified_packets)
 
+    def get_health_counts(self) -> dict[str, int]:
+        sync_counts = {"sync_losses": self._reader.loss_count, "sync_byte_errors": self._reader.error_count}
+        return sync_counts | self.health.get_counts()
+
     def parse_chunk(self, chunk: bytes) -> list[Segment]:
         """Return the segments that `chunk` completes. Raise `InputError` if no player could use the input."""
         self._segments = []
         if packets := chunk if self._reader.is_aligned and is_synchronized(chunk) else self._reader.read_packets(chunk):
             now_s = self._get_time_s()
+            check_packets(self.health.state_bytes, packets, now_s)
             if self._table_deadline_s == math.inf:
                 self._table_deadline_s = now_s + START_TIMEOUT_S
             self._parse_packets(self._unclassified_packets + packets, now_s, can_wait=True)
@@ -113,6 +119,7 @@ class TransportStreamSegmenter:
             if table := programs.tables.get(pid):
                 if programs.add_packet(table, packet, now_s):
                     self._is_table_pid, self._clock_pid = _encode_pid_set(programs.tables), None
+                    self.health.watch_pids(programs.tables, programs.list_continuous_pids())
                 if (output := table.convert_packet(packet)) is not packet:
                     self._append_packets(packets[start:offset] + output)
                     start = offset + PACKET_SIZE

@@ -18,7 +18,10 @@ _PACKET_START_PATTERN = re.compile(rb"(?=\x47)(?!.{3,4}(?:%b))(?:%b)(?=.{4})" % 
 
 
 class PacketReader:
-    __slots__ = ("_data", "_has_packets", "_offset", "_skipped_bytes", "_stride", "is_aligned")
+    __slots__ = (
+        "_data", "_has_packets", "_lost_stride", "_offset", "_run_length", "_skipped_bytes", "_stride", "error_count",
+        "is_aligned", "loss_count",
+    )  # fmt: skip
 
     def __init__(self) -> None:
         self._data = b""
@@ -26,6 +29,9 @@ class PacketReader:
         self._stride: int | None = PACKET_SIZE  # None while synchronization is lost.
         self._skipped_bytes = 0
         self._has_packets = False
+        self.error_count = self.loss_count = 0  # Sync_byte_error and TS_sync_loss of ETSI TR 101 290.
+        self._run_length = 0  # Consecutive sync bytes.
+        self._lost_stride: int | None = None  # Of the latest run, if that had established synchronization.
         self.is_aligned = False  # The caller may skip a next chunk of whole 188-byte packets, and use it as it is.
 
     def read_packets(self, chunk: bytes) -> bytes:
@@ -44,9 +50,15 @@ class PacketReader:
             else:
                 parts += [data[start : start + PACKET_SIZE] for start in range(offset, end, stride)]
             offset, self._stride = end, None if invalid_count else stride
+            self._run_length += len(sync_bytes) - invalid_count
+            if invalid_count:
+                self._lost_stride = stride if self._run_length > _CONFIRMATION_COUNT else None
+                self.error_count += self._lost_stride is not None
+                self._run_length = 0
         self._data, self._offset = data[offset:], max(offset - len(data), 0)
         self._has_packets |= any(parts)
-        self.is_aligned = self._has_packets and self._stride == PACKET_SIZE and not self._data
+        is_established = self._run_length > _CONFIRMATION_COUNT
+        self.is_aligned = is_established and self._stride == PACKET_SIZE and not self._data
         return b"".join(parts)
 
     def check_end(self) -> None:
@@ -57,6 +69,8 @@ class PacketReader:
     def _synchronize(self, data: bytes, offset: int) -> int:
         """Return the offset of the next packet and set `_stride`, or return where the search continues."""
         if match := _PACKET_START_PATTERN.search(data, offset):
+            # One wrong sync byte costs its packet. Any other distance means that the next one was wrong too.
+            self.loss_count += self._lost_stride not in (None, self._skipped_bytes + match.start() - offset)
             self._stride, self._skipped_bytes = len(match[0]) // _CONFIRMATION_COUNT, 0
             return match.start()
         next_offset = max(offset, len(data) - _CONFIRMATION_COUNT * max(_STRIDES) - PACKET_SIZE)

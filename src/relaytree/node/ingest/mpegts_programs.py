@@ -77,6 +77,10 @@ class ProgramMap:
                 return None if is_pmt_due and not stream.is_video else stream
         return None
 
+    def list_continuous_pids(self) -> list[int]:
+        """Return the PIDs of the streams that the PMTs declare as video or audio."""
+        return [stream.pid for stream in self.media_streams if stream.kind <= StreamKind.AUDIO]
+
     def get_sections(self, stream: Stream) -> list[tuple[Table, Section]]:
         """Return the PAT and the PMT through which a player finds `stream`."""
         pat, pmt = self.tables[_PAT_PID], self.tables[stream.pmt_pid]
