@@ -9,7 +9,7 @@ import functools
 import re
 import time
 from collections.abc import Awaitable, Callable, Mapping
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from email.utils import formatdate
 from http.client import responses
 from urllib.parse import unquote
@@ -57,7 +57,7 @@ class StreamRequest:
     is_chunked: bool
     is_persistent: bool = False  # The connection stays open after a refusal or a redirect.
     is_head: bool = False
-    byte_range: str = ""  # The header.
+    headers: Mapping[str, str] = field(default_factory=dict)
     starts_at_keyframe: bool = False  # For an HLS session whose channel has no segments at this edge.
 
 
@@ -79,7 +79,7 @@ def parse_plain_request(data: bytes) -> StreamRequest | None:
     (collection, channel_name, resource), is_chunked = match.groups(), message.version >= HttpVersion11
     authorization, is_persistent = message.headers.get(hdrs.AUTHORIZATION, ""), is_chunked and not message.should_close
     fields = message.url, collection, unquote(channel_name), resource, authorization, is_chunked, is_persistent
-    return StreamRequest(*fields, byte_range=message.headers.get(hdrs.RANGE, ""))
+    return StreamRequest(*fields, headers=message.headers)
 
 
 class StreamProtocol(asyncio.Protocol):
@@ -136,7 +136,7 @@ class StreamProtocol(asyncio.Protocol):
         is_chunked, is_head = request.version >= HttpVersion11, request.method == hdrs.METH_HEAD
         transport.switch_protocol(self)
         adopted = StreamRequest(request.rel_url, collection, channel_name, resource, "", is_chunked, is_head=is_head)
-        adopted.byte_range = request.headers.get(hdrs.RANGE, "")
+        adopted.headers = request.headers
         self._start_request(adopted, request[PERMISSION_KEY])
         return await asyncio.Future()
 

@@ -121,7 +121,7 @@ class HlsService:
     ) -> str | None:
         """Steer and admit the request like one for a stream. Its stream then continues as that of the session."""
         channel, scope = resolve_channel(self._data_plane, channel_name), request.channel_name
-        second_edge = NO_NODE if request.byte_range == _OPEN_RANGE else self._select_second_edge(channel)
+        second_edge = NO_NODE if _is_local(request) else self._select_second_edge(channel)
         claims = create_claims(self._data_plane.plan.index, second_edge, time.time())
         session = Session(claims, scope, request.collection == "watch", time.monotonic())
         is_warm = channel in self._streams and self._streams[channel].packager.is_startable
@@ -159,7 +159,7 @@ class HlsService:
         urls = [directory.nodes[edge].http_url if edge < len(directory.nodes) else None for edge in edges]
         base_urls = [f"../../{path}"] * (len(edges) == 1 or not urls[0]) + [f"{url}/v1/{path}" for url in urls if url]
         named_renditions = [(directory.channels[rendition.channel].name, rendition) for rendition in renditions]
-        name = playlists.LOCAL_PLAYLIST_NAME if request.byte_range == _OPEN_RANGE else playlists.MEDIA_PLAYLIST_NAME
+        name = playlists.LOCAL_PLAYLIST_NAME if _is_local(request) else playlists.MEDIA_PLAYLIST_NAME
         return playlists.render_multivariant_playlist(named_renditions, base_urls, name)
 
     def _select_second_edge(self, channel: int) -> int:
@@ -316,3 +316,8 @@ class HlsService:
             for session in self.sessions.values():
                 if channel in session.holds:
                     session.release_channel(channel)
+
+
+def _is_local(request: StreamRequest) -> bool:
+    """Return whether the player stays at one edge."""
+    return request.headers.get(hdrs.RANGE) == _OPEN_RANGE
