@@ -24,6 +24,7 @@ _HEADER_SEARCH_LINE_COUNT = 20
 _NUMBER_PATTERN = r"^[+-]?(\d+\.?\d*|\.\d+)([eE][+-]?\d+)?$"
 _AMBIGUOUS_NUMBER_PATTERN = r"^[1-9]\d{0,2}[.,]\d{3}$"
 _CONTROL_CHARACTER_PATTERN = re.compile(r"[\x00-\x1f\x7f-\x9f]")
+_LIST_DESCRIPTION = "numbers that are separated by spaces, such as 1000 2500"
 _FORMULA_PREFIXES = ("=", "+", "-", "@")
 _Keyword = TypeVar("_Keyword", bound=str)
 
@@ -78,7 +79,27 @@ class CsvTable:
         self, column: str, minimum: float, maximum: float, default: float | None = None
     ) -> NDArray[np.float64]:
         """Return the values of `column`. Without a `default`, an empty value is an error."""
-        texts = self._get_column(column)
+        return self._convert_numbers(column, self._get_column(column), minimum, maximum, default)
+
+    def get_number_lists(self, column: str, minimum: float, maximum: float, max_count: int) -> list[list[float]]:
+        """Return the numbers of each value of `column`, which are separated by spaces."""
+        rows = [text.split() for text in self.get_texts(column)]
+        self.require(column, [len(row) <= max_count for row in rows], f"expected at most {max_count} numbers")
+        numbers = np.empty((self.row_count, max(map(len, rows), default=0)))
+        for index in range(numbers.shape[1]):
+            texts = pa.array([row[index] if index < len(row) else "" for row in rows])
+            numbers[:, index] = self._convert_numbers(column, texts, minimum, maximum, math.nan, _LIST_DESCRIPTION)
+        return [values[: len(row)] for values, row in zip(numbers.tolist(), rows, strict=True)]
+
+    def _convert_numbers(
+        self,
+        column: str,
+        texts: Any,
+        minimum: float,
+        maximum: float,
+        default: float | None,
+        description: str = "a number such as 1234.5",
+    ) -> NDArray[np.float64]:
         if self._delimiter != ",":
             # Spreadsheets that separate fields by semicolons or tabs may also write decimal commas.
             if maximum >= 1000:
@@ -88,7 +109,7 @@ class CsvTable:
             texts = pc.replace_substring(texts, ",", ".")
         is_default = np.asarray(pc.equal(texts, "")) & (default is not None)
         is_number = pc.match_substring_regex(texts, _NUMBER_PATTERN)
-        self.require(column, np.asarray(is_number) | is_default, "expected a number such as 1234.5")
+        self.require(column, np.asarray(is_number) | is_default, f"expected {description}")
         numbers = np.asarray(pc.cast(pc.if_else(is_number, texts, "nan"), pa.float64()))
         is_in_range = (numbers >= minimum) & (numbers <= maximum)
         self.require(column, is_in_range | is_default, f"expected a number from {minimum:.10g} to {maximum:.10g}")

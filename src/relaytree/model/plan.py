@@ -26,6 +26,10 @@ REFUSAL_DTYPE = np.dtype(
         ("available", "<f4"),
     ]
 )
+# `term_end_time_s` is the Unix time before which the lease cannot fall.
+LEASE_DTYPE = np.dtype(
+    [("source_site", "<u2"), ("target_site", "<u2"), ("leased_kbps", "<f8"), ("term_end_time_s", "<f8")]
+)
 VIEWER_EDGE_DTYPE = np.dtype([("channel", "<u2"), ("edge", "<u2")])
 _CHANNELS_PER_BATCH = 1000
 
@@ -55,6 +59,8 @@ class Plan:
 
     # By site, never deleted: a table of the edges for the steered viewers of each channel that outgrows its home edge.
     viewer_edges: dict[int, bytes] = field(default_factory=dict)
+    # LEASE_DTYPE; every row has leased_kbps > 0, which includes the trunk's commitment.
+    leases: Table = field(default_factory=lambda: np.empty(0, LEASE_DTYPE))
 
     def get_descriptor(self, channel: int) -> Descriptor:
         return self.descriptors.get(channel) or compute_declared_descriptor(self.topology.channels[channel])

@@ -54,6 +54,7 @@ class PlanDelta(msgspec.Struct, frozen=True, omit_defaults=True):
     directives: Directives | None = None
     planner_state: bytes | None = None
     viewer_edges: dict[int, bytes] = {}
+    leases: TableDelta = TableDelta()
     # Descriptions of the epoch that are no part of the plan.
     rerouted_nodes: tuple[int, ...] | None = None  # The ends of the changed branches, if the planner knows them.
     time_s: float = 0.0  # Unix time at which the epoch was planned.
@@ -92,6 +93,7 @@ def apply_delta(base: Plan | None, delta: PlanDelta, *, overwrite_routes: bool =
         routes, local_trees = _apply_site_updates(base, delta.sites, overwrite_routes)
         links = _apply_table_delta(base.links, delta.links)
         refusals = _apply_table_delta(base.refusals, delta.refusals)
+        leases = _apply_table_delta(base.leases, delta.leases)
     except (ValueError, IndexError) as error:
         raise PlanDeltaError(f"epoch {delta.epoch} has an array that does not fit its topology: {error}") from error
     return Plan(
@@ -109,6 +111,7 @@ def apply_delta(base: Plan | None, delta: PlanDelta, *, overwrite_routes: bool =
         directives=base.directives if delta.directives is None else delta.directives,
         planner_state=base.planner_state if delta.planner_state is None else delta.planner_state,
         viewer_edges=base.viewer_edges | delta.viewer_edges if delta.viewer_edges else base.viewer_edges,
+        leases=leases,
     )
 
 
@@ -190,6 +193,7 @@ def _compute_changes(base: Plan, plan: Plan) -> PlanDelta:
         directives=_select_changed_value(base.directives, plan.directives),
         planner_state=_select_changed_value(base.planner_state, plan.planner_state),
         viewer_edges=_select_changed_items(base.viewer_edges, plan.viewer_edges),
+        leases=_compute_table_delta(base.leases, plan.leases),
     )
 
 

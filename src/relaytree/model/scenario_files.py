@@ -43,7 +43,10 @@ from relaytree.model.topology import (
 _COLUMNS = {
     "sites": (("site", "local_delay_ms", "local_price_per_mbps"), ("latitude", "longitude")),
     "nodes": (("node", "site", "role", "egress_mbps"), ("address", "http_url", "viewer_egress_mbps")),
-    "trunks": (("source_site", "target_site", "delay_ms", "price_per_mbps", "capacity_mbps"), ()),
+    "trunks": (
+        ("source_site", "target_site", "delay_ms", "price_per_mbps", "capacity_mbps"),
+        ("lease_sizes_mbps", "min_term_s", "committed_mbps"),
+    ),
     "channels": (
         ("channel", "origin", "bitrate_kbps", "fps", "keyframe_interval_s", "keyframe_ratio"),
         ("delay_bound_ms", "backup_origin", "program", "priority"),
@@ -55,6 +58,8 @@ _COLUMNS = {
 _MAX_DELAY_MS = 60_000
 _MAX_PRICE = 1e9
 _MAX_CAPACITY_MBPS = 1e12
+_MIN_LEASE_SIZE_MBPS, _MAX_LEASE_SIZE_COUNT = 0.001, 32
+_MAX_TERM_S = 1e9
 _MAX_BITRATE_KBPS = 1_000_000
 _MAX_TIME_S = 1e7
 _MAX_VIEWER_COUNT = 1_000_000_000
@@ -90,10 +95,6 @@ def write_scenario(scenario: Scenario, directory: Path, is_compressed: bool = Tr
             for n in nodes
             if not n.is_removed
         ],
-        "trunks": [
-            (sites[t.source_site].name, sites[t.target_site].name, t.delay_ms, t.price_per_mbps, t.capacity_mbps)
-            for t in scenario.topology.trunks
-        ],
         "channels": [
             (
                 *(c.name, nodes[c.origin].name),
@@ -114,11 +115,8 @@ def write_scenario(scenario: Scenario, directory: Path, is_compressed: bool = Tr
         for path in _find_files(directory, name):
             path.unlink()
     for name, file_rows in rows.items():
-        with (directory / f"{name}.csv").open("w", newline="", encoding="utf-8") as output_file:
-            header = [column for columns in _COLUMNS[name] for column in columns]
-            csv.writer(output_file, lineterminator="\n").writerows(
-                map(escape_cell, row) for row in [header, *file_rows]
-            )
+        _write_rows(directory / f"{name}.csv", [column for columns in _COLUMNS[name] for column in columns], file_rows)
+    write_trunks(scenario.topology, directory / "trunks.csv")
     demand = {column: np.ascontiguousarray(scenario.demand[column]) for column in _COLUMNS["demand"][0]}
     demand["channel"] = pa.array([escape_cell(channel.name) for channel in channels], pa.string()).take(
         demand["channel"]
@@ -127,6 +125,27 @@ def write_scenario(scenario: Scenario, directory: Path, is_compressed: bool = Tr
     path = directory / "demand.csv"
     with gzip.GzipFile(f"{path}.gz", "wb", compresslevel=3, mtime=0) if is_compressed else path.open("wb") as stream:
         pyarrow.csv.write_csv(pa.table(demand), stream)
+
+
+def write_trunks(topology: Topology, path: Path) -> None:
+    """Write `trunks.csv` to `path`. It has the lease columns only if a trunk is leased."""
+    required_columns, lease_columns = _COLUMNS["trunks"]
+    header = [*required_columns, *lease_columns * any(trunk.is_leased for trunk in topology.trunks)]
+    rows = (
+        (
+            *(topology.sites[site].name for site in trunk.sites),
+            *(trunk.delay_ms, trunk.price_per_mbps, trunk.capacity_mbps),
+            " ".join(str(size_mbps).removesuffix(".0") for size_mbps in trunk.lease_sizes_mbps),
+            *(trunk.min_term_s, trunk.committed_mbps),
+        )
+        for trunk in topology.trunks
+    )
+    _write_rows(path, header, (row[: len(header)] for row in rows))
+
+
+def _write_rows(path: Path, header: Sequence[str], rows: Iterable[Sequence[object]]) -> None:
+    with path.open("w", newline="", encoding="utf-8") as output_file:
+        csv.writer(output_file, lineterminator="\n").writerows(map(escape_cell, row) for row in [header, *rows])
 
 
 def encode_topology_files(topology: Topology) -> dict[str, str]:
@@ -193,6 +212,9 @@ def _read_trunks(table: CsvTable, site_names: list[str]) -> tuple[Trunk, ...]:
     targets = table.get_indexes("target_site", site_names, _SITE_DESCRIPTION)
     table.require("target_site", sources != targets, "expected a site other than source_site")
     table.require_unique("target_site", (sources * len(site_names) + targets).tolist(), "duplicate trunk")
+    sizes_mbps = table.get_number_lists(
+        "lease_sizes_mbps", _MIN_LEASE_SIZE_MBPS, _MAX_CAPACITY_MBPS, _MAX_LEASE_SIZE_COUNT
+    )
     return tuple(
         map(
             Trunk,
@@ -201,6 +223,9 @@ def _read_trunks(table: CsvTable, site_names: list[str]) -> tuple[Trunk, ...]:
             table.get_numbers("delay_ms", 0, _MAX_DELAY_MS).tolist(),
             table.get_numbers("price_per_mbps", 0, _MAX_PRICE).tolist(),
             table.get_numbers("capacity_mbps", 0, _MAX_CAPACITY_MBPS).tolist(),
+            [tuple(sorted(set(trunk_sizes_mbps))) for trunk_sizes_mbps in sizes_mbps],
+            table.get_numbers("min_term_s", 0, _MAX_TERM_S, 0.0).tolist(),
+            table.get_numbers("committed_mbps", 0, _MAX_CAPACITY_MBPS, 0.0).tolist(),
         )
     )
 

@@ -45,12 +45,19 @@ class Node(msgspec.Struct, frozen=True, gc=False):
         return self.egress_mbps or NON_RELAY_VIEWER_EGRESS_MBPS
 
 
-class Trunk(msgspec.Struct, frozen=True, gc=False):
+class Trunk(msgspec.Struct, frozen=True, gc=False, omit_defaults=True):
     source_site: int
     target_site: int
     delay_ms: float
     price_per_mbps: float
     capacity_mbps: float
+    lease_sizes_mbps: tuple[float, ...] = ()  # Ascending. A lease is 0, one of them, or a multiple of the largest.
+    min_term_s: float = 0.0  # A lease that has risen is billed for at least this long.
+    committed_mbps: float = 0.0  # Always billed.
+
+    @property
+    def is_leased(self) -> bool:
+        return bool(self.lease_sizes_mbps or self.min_term_s or self.committed_mbps)
 
     @property
     def sites(self) -> tuple[int, int]:
