@@ -33,7 +33,6 @@ def simulate_steps(directory, trunks, edge, steps, duration_s, has_planners=True
     return simulate_viewers(directory, topology, [(1, 0, edge, 1)], CHANGE_TIME_S + duration_s, script)[0, edge]
 
 
-@pytest.mark.xfail(reason="VT5", strict=True, raises=AssertionError)
 def test_no_refusal_behind_a_slower_trunk_calls_its_parent_unreachable(tmp_path):
     streams = simulate_steps(tmp_path, CHAIN, 3, [(0, [(1, 2)], 410)], 30)
     assert "unreachable" not in {stream.request.reason for stream in streams}

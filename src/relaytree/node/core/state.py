@@ -116,6 +116,7 @@ class IncomingLink:
     extra_silence_s: float = 0.0  # Positive while the source announces sparse traffic.
     is_required: bool = False  # A channel lost or skipped this source because it is silent or disconnected.
     receive_time_s: float = 0.0  # Silence counts from here.
+    answer_time_s: float = 0.0  # Or from here, since the last frames of a closed subscription are no answer.
     ping_time_s: float = 0.0
     min_round_trip_ms: float = math.inf
     round_trips_ms: deque[float] = field(default_factory=lambda: deque(maxlen=ROUND_TRIP_SAMPLE_COUNT))

@@ -315,7 +315,8 @@ class IncomingLinkManager:
             # The answer to a ping tells whether an avoided source is still slow.
             if not expects_data and now_s >= link.avoidance_end_s:
                 continue
-            suspicion_time_s = link.receive_time_s + link.extra_silence_s + timeout_s if expects_data else math.inf
+            silence_start_s = max(link.receive_time_s + link.extra_silence_s, link.answer_time_s)
+            suspicion_time_s = silence_start_s + timeout_s if expects_data else math.inf
             is_settled = link.extra_silence_s and suspicion_time_s >= now_s and not link.is_source_slow
             is_ping_optional = is_settled and (is_host_contended or _is_ping_optional(link))
             ping_time_s = link.ping_time_s + (SPARSE_PING_DELAY_S if is_ping_optional else 0.0)

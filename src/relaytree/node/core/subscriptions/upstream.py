@@ -824,7 +824,8 @@ class UpstreamManager:
         node = self._node
         # An idle link carries no heartbeats, so its silence counts from the expected answer.
         if not link.upstreams and not link.is_probed:
-            link.receive_time_s, link.extra_silence_s = now_s + link.answer_delay_s, 0.0
+            link.receive_time_s = link.answer_time_s = now_s + link.answer_delay_s
+            link.extra_silence_s = 0.0
             link.lag.discard_heartbeat()
         self._subscription_id += 1
         deadline_s = now_s + timing.PREPARE_TIMEOUT_S + self._compute_extra_timeout_s(channel, link)
