@@ -4,19 +4,28 @@ import asyncio
 import itertools
 import os
 import socket
+import struct
 
 import pytest
+from cryptography.hazmat.primitives import hashes
+from cryptography.hazmat.primitives.ciphers.aead import AESGCM, ChaCha20Poly1305
+from cryptography.hazmat.primitives.kdf.hkdf import HKDFExpand
 from hypothesis import given, settings
 from hypothesis import strategies as st
 
 from relaytree.node.core.buffers.send_queue import RangeTable
 from relaytree.node.io import record_kernels
-from relaytree.node.io.tls import records
 from relaytree.node.io.tls.link import LinkCredentials
 from relaytree.node.io.writer import BatchWriter
 from relaytree.runtime.tls import load_credentials
 from tests.support.connections import Reader, connect_sockets, create_connection, create_key_state
 from tests.support.replicas import create_replica_config
+
+CIPHERS = {
+    "TLS_AES_128_GCM_SHA256": (AESGCM, 16, hashes.SHA256()),
+    "TLS_AES_256_GCM_SHA384": (AESGCM, 32, hashes.SHA384()),
+    "TLS_CHACHA20_POLY1305_SHA256": (ChaCha20Poly1305, 32, hashes.SHA256()),
+}
 
 
 @pytest.mark.parametrize("is_server", [True, False])
@@ -77,10 +86,26 @@ def receive_chunks(key_state, chunks):
 
 def seal_parts(key_state, parts):
     """Encrypt with `cryptography`, and update the key before every third part."""
-    sealer, outputs = records.RecordSealer(*key_state), []
+    (cipher_suite, secret, sequence), outputs = key_state, []
+    cipher_type, key_size, digest = CIPHERS[cipher_suite]
+
+    def expand_secret(label, size):
+        return HKDFExpand(digest, size, struct.pack("!HB6s", size, 6 + len(label), b"tls13 ") + label + b"\0").derive(
+            secret
+        )
+
+    def seal_record(plaintext):
+        nonlocal sequence
+        nonce, sequence = (int.from_bytes(expand_secret(b"iv", 12)) ^ sequence).to_bytes(12), sequence + 1
+        header = struct.pack("!3sH", b"\x17\x03\x03", len(plaintext) + 16)
+        return header + cipher_type(expand_secret(b"key", key_size)).encrypt(nonce, plaintext, header)
+
     for index, part in enumerate(parts):
-        sealer.is_key_update_due = index % 3 == 2
-        outputs.append(sealer.seal_data(part))
+        outputs.append(seal_record(bytes([24, 0, 0, 1, 0, 22])) if index % 3 == 2 else b"")
+        if outputs[-1]:
+            secret, sequence = expand_secret(b"traffic upd", len(secret)), 0
+        for start in range(0, len(part), 1 << 14):
+            outputs[-1] += seal_record(part[start : start + (1 << 14)] + b"\x17")
     return outputs
 
 
@@ -96,7 +121,7 @@ def test_changed_repeated_and_omitted_records_are_rejected() -> None:
 
 @settings(deadline=None)
 @given(
-    st.sampled_from(list(records.CIPHER_SUITES)),
+    st.sampled_from(list(record_kernels.CIPHER_SUITES)),
     st.lists(st.integers(1, 20_000), max_size=7),
     st.lists(st.integers(0, 60_000), max_size=8),
     st.binary(max_size=300),

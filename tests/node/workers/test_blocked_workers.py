@@ -7,7 +7,7 @@ import signal
 import pytest
 
 from relaytree.node.timing import RECOVERY_BOUND_S
-from relaytree.node.workers import pool
+from relaytree.node.workers import handle, pool
 from tests.support.edges import read_frames, serve_live_edge
 from tests.support.waiting import wait_until
 
@@ -23,10 +23,16 @@ def disable_request_retries(monkeypatch) -> None:
 
 
 @pytest.fixture
-def set_start_script(monkeypatch, tmp_path):
-    """Return a function that takes the code which each later worker runs before its imports."""
-    monkeypatch.setenv("PYTHONPATH", str(tmp_path), prepend=os.pathsep)
-    return (tmp_path / "sitecustomize.py").write_text
+def set_start_script(monkeypatch):
+    """Return a function that takes the code which each later worker runs before its first message."""
+    run_worker = handle._run_worker_process
+
+    def set_script(script: str) -> None:
+        monkeypatch.setattr(
+            handle, "_run_worker_process", lambda descriptors: (exec(script, {}), run_worker(descriptors))
+        )
+
+    return set_script
 
 
 @pytest.mark.parametrize("max_worker_count", [1, 2])

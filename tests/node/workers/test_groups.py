@@ -4,8 +4,6 @@ import asyncio
 import contextlib
 import os
 import socket
-import subprocess
-import sys
 import time
 
 import msgspec
@@ -81,9 +79,3 @@ async def test_stream_gets_exactly_the_frames_of_its_membership_in_order(monkeyp
         await wait_until(lambda: streams.read_outputs()[3].endswith(b"3;"))
         records = RecordParser().parse_chunk(streams.outputs[3])
         assert [(record.kind, record.payload) for record in records] == [(0, b"1;"), (0, b"2;"), (0, b"3;")]
-
-
-def test_worker_process_loads_no_compiled_code() -> None:
-    """Connections wait for its start, which numba would prolong by a second."""
-    script = "import sys, relaytree.node.workers.__main__, relaytree.node.io.tls.session; print('numpy' in sys.modules)"
-    assert subprocess.run([sys.executable, "-c", script], capture_output=True, text=True).stdout == "False\n"

@@ -2,6 +2,7 @@ import asyncio
 import mmap
 import os
 import signal
+import socket
 import sys
 import time
 from types import SimpleNamespace
@@ -101,6 +102,16 @@ async def test_worker_exits_when_the_relay_process_is_killed(pytestconfig) -> No
     finally:
         relay.kill()
     await asyncio.wait_for(relay.communicate(), 2)  # The worker has inherited the pipe, which ends only with it.
+
+
+async def test_worker_keeps_no_socket_of_the_relay_process(monkeypatch) -> None:
+    monkeypatch.setattr(pool, "MAX_LOCAL_LOAD", 0)
+    own_socket, peer_socket = socket.socketpair()
+    async with serve_live_edge(max_worker_count=1) as edge:
+        with peer_socket:
+            with own_socket:
+                await read_frames(await edge.subscribe(), 5)
+            assert len(edge.node.pool.processes) == 1 and peer_socket.recv(1, socket.MSG_DONTWAIT) == b""
 
 
 async def test_pipelined_requests_and_a_large_body_pass_the_read_window() -> None:

@@ -127,15 +127,15 @@ async def test_failed_handshake_sends_an_alert(process_directory):
 @pytest.mark.parametrize(
     "cipher_suite", ["TLS_AES_128_GCM_SHA256", "TLS_AES_256_GCM_SHA384", "TLS_CHACHA20_POLY1305_SHA256"]
 )
-def test_sealer_continues_the_session_through_key_updates(process_directory, monkeypatch, cipher_suite):
-    monkeypatch.setattr("relaytree.node.io.tls.records.MAX_RECORDS_PER_KEY", 5)
+def test_sending_key_continues_the_session_through_key_updates(process_directory, monkeypatch, cipher_suite):
+    monkeypatch.setattr("relaytree.node.io.record_kernels.MAX_RECORDS_PER_KEY", 5)
     session = TlsSession(create_context((process_directory / IDENTITY_FILE).read_bytes()))
     context = SSL.Context(SSL.TLS_CLIENT_METHOD)  # The standard library cannot select a TLS 1.3 cipher suite.
     context.set_tls13_ciphersuites(cipher_suite.encode())
     client = SSL.Connection(context)
     client.set_connect_state()
 
-    def decrypt_output(output: bytes) -> bytes:
+    def decrypt_output(output) -> bytes:
         plaintext = b""
         with contextlib.suppress(SSL.WantReadError):
             client.bio_write(output)
@@ -148,10 +148,10 @@ def test_sealer_continues_the_session_through_key_updates(process_directory, mon
     for _ in range(2):
         decrypt_output(session.decrypt_data(client.bio_read(1 << 16))[1])
     data = os.urandom(40_000)
-    assert (decrypt_output(session.encrypt_data(b"headers")), session.sealer) == (b"headers", None)
-    assert decrypt_output(session.encrypt_data(data)) == data
-    outputs = [session.encrypt_data(data) for _ in range(4)]
-    assert sorted(len(output) - len(data) for output in outputs) == [66, 66, 93, 93]  # A KeyUpdate has 27 bytes.
+    assert (decrypt_output(session.encrypt_segment(b"headers")), session.sending_key) == (b"headers", None)
+    assert decrypt_output(session.encrypt_segment(data)) == data
+    outputs = [bytes(session.encrypt_segment(data)) for _ in range(4)]
+    assert sorted(len(output) - len(data) for output in outputs) == [66, 93, 93, 93]  # A KeyUpdate has 27 bytes.
     assert [decrypt_output(output) for output in outputs] == [data] * 4
     with pytest.raises(SSL.ZeroReturnError):
         decrypt_output(session.encrypt_final_alert())

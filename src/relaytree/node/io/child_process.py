@@ -1,25 +1,31 @@
 """Both ends of a child process. It is in the node's process group, and exits when the node closes its socket.
 
-It receives messages on one socket, descriptors on another, and frames through a `FrameStore`.
+It receives messages on one socket, descriptors on another, and frames through a `FrameStore`. It is a fork of the node,
+because a new interpreter would take over a second to load the kernels. See journal/viewer-hot-path.md.
 """
 
 import asyncio
+import contextlib
 import gc
+import itertools
+import logging
 import mmap
 import os
+import signal
 import socket
-import subprocess
-import sys
+import time
+import traceback
+import warnings
 from collections import deque
 from collections.abc import Callable
-from typing import Any, TypeVar
+from typing import Any, NoReturn, TypeVar
 
 import uvloop
 
 from relaytree.node.io.message_pipe import MessagePipe
 from relaytree.node.io.tick import read_scheduler_times
 from relaytree.node.timing import HEARTBEAT_INTERVAL_S, REPAIR_DURATION_S
-from relaytree.runtime.process_control import ignore_group_signals
+from relaytree.runtime.process_control import call_prctl, ignore_group_signals
 
 REPORT_INTERVAL_S = HEARTBEAT_INTERVAL_S
 RESTART_DELAY_S = 1.0
@@ -28,10 +34,13 @@ SILENCE_TIMEOUT_S = REPAIR_DURATION_S
 _START_TIMEOUT_S = 10.0
 _BLOCKED_START_TIMEOUT_S = 60.0  # It includes the time with `is_blocked`, and bounds the queued messages.
 _BLOCKED_INTERVAL_COUNT, _MIN_RUNNABLE_SHARE = 2, 0.5
-_STOP_TIMEOUT_S = 1.0
+_STOP_TIMEOUT_S, _STOP_POLL_INTERVAL_S = 1.0, 0.01
+_FORK_TIMEOUT_S = 0.1
+_PR_SET_NAME = 15
 _GC_THRESHOLD = 100_000  # Connections form no reference cycles, and a collection would traverse all of them.
 
 _Message = TypeVar("_Message")
+Descriptors = tuple[int, int, int]  # For messages, for descriptors, and of the store.
 
 
 def create_descriptor_sockets() -> tuple[socket.socket, socket.socket]:
@@ -50,12 +59,41 @@ def _read_process_state(pid: int) -> bytes:
         return b""
 
 
+class _ForkedProcess:
+    def __init__(self, run: Callable[[Descriptors], None], descriptors: Descriptors) -> None:
+        self.returncode: int | None = None
+        start_socket, child_socket = socket.socketpair()
+        with start_socket, child_socket, warnings.catch_warnings():
+            warnings.simplefilter("ignore", DeprecationWarning)  # The child uses no state of another thread.
+            self.pid = os.fork()
+            if not self.pid:
+                _run_child(run, descriptors, child_socket.fileno())
+            child_socket.close()
+            # Until the child has closed its copies of this process's sockets, no peer would see a close of one.
+            start_socket.settimeout(_FORK_TIMEOUT_S)
+            with contextlib.suppress(TimeoutError):  # It is then supervised like any slow start.
+                start_socket.recv(1)
+
+    def kill(self) -> None:
+        if self.returncode is None:
+            os.kill(self.pid, signal.SIGKILL)
+
+    async def wait_for_exit(self) -> int:
+        deadline_s = time.monotonic() + _STOP_TIMEOUT_S
+        while not (result := os.waitpid(self.pid, os.WNOHANG))[0]:
+            if time.monotonic() > deadline_s:
+                self.kill()
+            await asyncio.sleep(_STOP_POLL_INTERVAL_S)
+        self.returncode = os.waitstatus_to_exitcode(result[1])
+        return self.returncode
+
+
 class ChildProcess:
-    """Runs `module`, which calls `run_child`. `handle_exit` is called when its socket has closed."""
+    """Runs `run`, which calls `handle_messages` with its arguments. `handle_exit` follows the close of its socket."""
 
     def __init__(
         self,
-        module: str,
+        run: Callable[[Descriptors], None],
         store_descriptor: int,
         message_type: type[_Message],
         handle_message: Callable[[_Message], None],
@@ -65,9 +103,7 @@ class ChildProcess:
         self.descriptor_socket, child_descriptor_socket = create_descriptor_sockets()
         with child_socket, child_descriptor_socket:
             descriptors = child_socket.fileno(), child_descriptor_socket.fileno(), store_descriptor
-            command = [sys.executable, "-P", "-m", module, *map(str, descriptors)]
-            # Unlike the event loop, Popen uses vfork, whose duration does not grow with the replay buffers.
-            self.process = subprocess.Popen(command, stdin=subprocess.DEVNULL, pass_fds=descriptors)
+            self.process = _ForkedProcess(run, descriptors)
         self.pipe = MessagePipe(message_type, handle_message, handle_exit)
         connection = asyncio.get_running_loop().create_unix_connection(lambda: self.pipe, sock=message_socket)
         self._connect_task = asyncio.create_task(connection)
@@ -80,7 +116,7 @@ class ChildProcess:
         """Return whether the process was killed because `unanswered_count` report requests are too many.
 
         Call this before each request. A starting process is silent only while it neither runs nor waits for its disk,
-        because a busy host or a slow disk prolongs its imports.
+        because a busy host or swapping prolongs its start.
         """
         has_progressed = self._sample_scheduler(unanswered_count)
         if has_reported:
@@ -116,34 +152,49 @@ class ChildProcess:
         self.descriptor_socket.close()
         transport, _ = await self._connect_task
         transport.close()
-        try:
-            return await asyncio.to_thread(self.process.wait, _STOP_TIMEOUT_S)
-        except subprocess.TimeoutExpired:
-            self.process.kill()
-            return await asyncio.to_thread(self.process.wait)
+        return await self.process.wait_for_exit()
 
 
-def run_child(
+def _run_child(run: Callable[[Descriptors], None], descriptors: Descriptors, start_descriptor: int) -> NoReturn:
+    """The parent's objects stay referenced and frozen, so none of them closes a descriptor whose number is reused."""
+    try:
+        gc.freeze()
+        gc.set_threshold(_GC_THRESHOLD)
+        ignore_group_signals()
+        signal.set_wakeup_fd(-1)
+        for kept, next_kept in itertools.pairwise(
+            sorted([2, *descriptors, start_descriptor, os.sysconf("SC_OPEN_MAX")])
+        ):
+            os.closerange(kept + 1, next_kept)
+        os.close(start_descriptor)
+        call_prctl(_PR_SET_NAME, b"viewer-worker")
+        logging.root.handlers = [logging.StreamHandler()]  # The thread of the parent's handler does not exist here.
+        run(descriptors)
+    except BaseException:  # A child must never unwind into its parent's frames.
+        traceback.print_exc()
+    finally:
+        os._exit(1)
+
+
+def handle_messages(
+    descriptors: Descriptors,
     message_type: type[_Message],
     create_handler: Callable[[socket.socket, mmap.mmap, Callable[[object], None]], Callable[[_Message], None]],
 ) -> None:
     """`create_handler` takes the descriptor socket, the store's memory and a function that sends a message."""
 
-    async def handle_messages(message_descriptor: int, descriptor_socket: int, store_descriptor: int) -> None:
+    async def serve_pipe(message_descriptor: int, descriptor_socket: int, store_descriptor: int) -> None:
         loop, pipe_closed = asyncio.get_running_loop(), asyncio.Event()
         loop.set_exception_handler(_exit_after_exception)
         memory = mmap.mmap(store_descriptor, 0, prot=mmap.PROT_READ)
         pipe: MessagePipe[_Message]
         handler = create_handler(socket.socket(fileno=descriptor_socket), memory, lambda each: pipe.send_message(each))
         pipe = MessagePipe(message_type, handler, pipe_closed.set)
-        gc.set_threshold(_GC_THRESHOLD)
-        gc.freeze()
         await loop.create_unix_connection(lambda: pipe, sock=socket.socket(fileno=message_descriptor))
         await pipe_closed.wait()
         os._exit(0)  # The kernel closes thousands of connections faster than the interpreter would.
 
-    ignore_group_signals()
-    uvloop.run(handle_messages(*map(int, sys.argv[1:])))
+    uvloop.run(serve_pipe(*descriptors))
 
 
 def _exit_after_exception(loop: asyncio.AbstractEventLoop, context: dict[str, Any]) -> None:

@@ -59,6 +59,7 @@ class FrameStore:
     def __init__(self, report_number: int, retained_report_count: int = 0) -> None:
         self.retained_report_count = retained_report_count
         self.descriptor, self._memory = _map_shared_memory(_select_store_size())
+        self._memory.madvise(mmap.MADV_DONTFORK)  # A worker maps it for reading only.
         self._offset, self._block_end = 0, BLOCK_SIZE_BYTES
         self._spare_offset, self._unused_offset = BLOCK_SIZE_BYTES, 2 * BLOCK_SIZE_BYTES
         self._full_blocks: deque[tuple[int, int]] = deque()  # The report that frees each, and its offset.

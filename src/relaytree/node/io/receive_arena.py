@@ -122,6 +122,7 @@ class ReceiveArena:
 
 def _create_block(size: int) -> Block:
     block = Block(-1, size, mmap.MAP_PRIVATE)
+    block.madvise(mmap.MADV_DONTFORK)  # Otherwise a viewer worker's fork would make each page copy-on-write.
     block.spliced_streams = {}
     return block
 

@@ -1,9 +1,10 @@
-"""The compiled record protection of a link's TLS 1.3 session (RFC 8446, sections 5 and 7; sans-I/O).
+"""The compiled record protection of the TLS 1.3 sessions of links and viewers (RFC 8446, sections 5 and 7).
 
 A record is encrypted from the frames where they lie, and decrypted into the receive arena, so no plaintext is copied.
 """
 
 import ctypes
+import struct
 import weakref
 from typing import Any
 
@@ -11,19 +12,17 @@ import numpy as np
 
 from relaytree.jit.kernels import compile_function, compile_kernel
 from relaytree.node.io import native
-from relaytree.node.io.record_format import (
-    APPLICATION_DATA,
-    HANDSHAKE,
-    HEADER,
-    KEY_UPDATE,
-    MAX_PLAINTEXT_BYTES,
-    MAX_RECORDS_PER_KEY,
-    NONCE_BYTES,
-    TAG_BYTES,
-)
 
-# The names of the cipher and of the digest in libcrypto, and the size of the key.
-_CIPHER_SUITES = {
+MAX_RECORDS_PER_KEY = 1 << 23  # Section 5.5 allows 2^24.5 with AES-GCM.
+HEADER = struct.Struct("!3sH")
+MAX_PLAINTEXT_BYTES = 1 << 14
+TAG_BYTES, NONCE_BYTES = 16, 12
+ALERT, HANDSHAKE, APPLICATION_DATA = 21, 22, 23  # An inner plaintext ends with its content type.
+
+KeyState = tuple[str, bytes, int]  # The first arguments of a `TrafficKey`.
+
+# In order of preference: the names of the cipher and of the digest in libcrypto, and the size of the key.
+CIPHER_SUITES = {
     "TLS_AES_128_GCM_SHA256": ("EVP_aes_128_gcm", "EVP_sha256", 16),
     "TLS_AES_256_GCM_SHA384": ("EVP_aes_256_gcm", "EVP_sha384", 32),
     "TLS_CHACHA20_POLY1305_SHA256": ("EVP_chacha20_poly1305", "EVP_sha256", 32),
@@ -32,8 +31,11 @@ HEADER_BYTES, _MAX_DIGEST_BYTES = HEADER.size, 64
 RECORD_OVERHEAD_BYTES = HEADER_BYTES + 1 + TAG_BYTES
 MAX_RECORD_BYTES = MAX_PLAINTEXT_BYTES + RECORD_OVERHEAD_BYTES
 _NEW_SESSION_TICKET = 4
-_KEY_UPDATE_PLAINTEXT = (*KEY_UPDATE, HANDSHAKE)
+_KEY_UPDATE_PLAINTEXT = (24, 0, 0, 1, 0, HANDSHAKE)  # With update_not_requested.
+_CLOSE_NOTIFY_PLAINTEXT = (1, 0, ALERT)
 KEY_UPDATE_BYTES = HEADER_BYTES + len(_KEY_UPDATE_PLAINTEXT) + TAG_BYTES
+MAX_SEGMENT_BYTES = 12 * MAX_PLAINTEXT_BYTES  # The most that is encrypted at once for a viewer.
+MAX_SEALED_SEGMENT_BYTES = 12 * (KEY_UPDATE_BYTES + MAX_RECORD_BYTES)
 _KEY_LABEL, _VECTOR_LABEL, _UPDATE_LABEL = (
     np.frombuffer(b"tls13 " + label, np.uint8) for label in (b"key", b"iv", b"traffic upd")
 )
@@ -43,6 +45,7 @@ _GET_TAG, _SET_TAG, _SAME_DIRECTION = 0x10, 0x11, -1
 TRAFFIC_KEY = np.dtype(
     [
         *((name, np.int64) for name in ("context", "digest", "key_size", "secret_size", "sequence", "max_sequence")),
+        ("is_update_requested", np.int64),
         ("length", np.int32, (2,)),
         ("vector", np.uint8, (NONCE_BYTES,)),
         ("nonce", np.uint8, (NONCE_BYTES,)),
@@ -93,7 +96,7 @@ def _update_key(key: Any) -> None:
     """Section 7.2."""
     size = key.secret_size
     native.memmove(key.secret.ctypes.data, _expand_secret(key, _UPDATE_LABEL, size).ctypes.data, size)
-    key.sequence = 0
+    key.sequence = key.is_update_requested = 0
     _derive_key(key)
 
 
@@ -128,6 +131,15 @@ def _finish_sealing(key: Any, tag_address: int) -> None:
 
 
 @compile_function
+def _seal_message(key: Any, plaintext: Any, record: Any) -> None:
+    address = _start_sealing(key, record)
+    for index in range(len(plaintext)):
+        record[HEADER_BYTES + index] = plaintext[index]
+    _process_bytes(key, address, address, len(plaintext))
+    _finish_sealing(key, address + len(plaintext))
+
+
+@compile_function
 def seal_records(key: Any, vectors: Any, size: int, output: Any) -> tuple[int, int, int]:
     """Encrypt the first `size` bytes of `vectors`, or as many full records as `output` holds, and remove them.
 
@@ -136,12 +148,8 @@ def seal_records(key: Any, vectors: Any, size: int, output: Any) -> tuple[int, i
     """
     offset = sealed_size = index = 0
     while sealed_size < size and offset + KEY_UPDATE_BYTES + MAX_RECORD_BYTES <= len(output):
-        if key.sequence >= key.max_sequence:
-            address = _start_sealing(key, output[offset : offset + KEY_UPDATE_BYTES])
-            for byte_index in range(len(_KEY_UPDATE_PLAINTEXT)):
-                output[offset + HEADER_BYTES + byte_index] = _KEY_UPDATE_PLAINTEXT[byte_index]
-            _process_bytes(key, address, address, len(_KEY_UPDATE_PLAINTEXT))
-            _finish_sealing(key, address + len(_KEY_UPDATE_PLAINTEXT))
+        if key.sequence >= key.max_sequence or key.is_update_requested:
+            _seal_message(key, _KEY_UPDATE_PLAINTEXT, output[offset : offset + KEY_UPDATE_BYTES])
             _update_key(key)
             offset += KEY_UPDATE_BYTES
         plaintext_size = min(size - sealed_size, MAX_PLAINTEXT_BYTES)
@@ -211,6 +219,23 @@ def _install_key(address: int, cipher: int, is_sending: int) -> None:
     _derive_key(key)
 
 
+@compile_kernel("int64(int64, Buffer(uint8, 1, 'C', readonly=True), Buffer(uint8, 1, 'C'))")
+def _seal_segment(address: int, data: Any, output: Any) -> int:
+    vectors = np.array([[native.get_array_address(np.frombuffer(data, np.uint8)), len(data)]])
+    size, output_size, _ = seal_records(get_traffic_key(address), vectors, len(data), np.frombuffer(output, np.uint8))
+    if size < len(data):
+        raise ValueError("len(data) exceeds MAX_SEGMENT_BYTES")
+    return output_size
+
+
+@compile_kernel("void(int64, Buffer(uint8, 1, 'C'))")
+def _seal_close_notify(address: int, record: Any) -> None:
+    _seal_message(get_traffic_key(address), _CLOSE_NOTIFY_PLAINTEXT, np.frombuffer(record, np.uint8))
+
+
+_sealed_segment = memoryview(bytearray(MAX_SEALED_SEGMENT_BYTES))  # All keys use it, so it stays in the CPU's cache.
+
+
 def _call_library(name: str) -> int:
     function = native.libcrypto[name]
     function.restype = ctypes.c_void_p
@@ -223,7 +248,7 @@ class TrafficKey:
     """Owns the `TRAFFIC_KEY` at `address`: one direction of a session, whose next record has the number `sequence`."""
 
     def __init__(self, cipher_suite: str, secret: bytes, sequence: int, is_sending: bool) -> None:
-        cipher_name, digest_name, key_size = _CIPHER_SUITES[cipher_suite]
+        cipher_name, digest_name, key_size = CIPHER_SUITES[cipher_suite]
         self._state = state = np.zeros(1, TRAFFIC_KEY)
         self.address: int = state.ctypes.data
         state["context"] = context = _call_library("EVP_CIPHER_CTX_new")
@@ -232,3 +257,15 @@ class TrafficKey:
         state["sequence"], state["max_sequence"] = sequence, MAX_RECORDS_PER_KEY
         state["secret"][0, : len(secret)] = list(secret)
         _install_key(self.address, _call_library(cipher_name), int(is_sending))
+
+    def seal_segment(self, data: bytes | memoryview) -> memoryview:
+        """Return the records of at most `MAX_SEGMENT_BYTES`. The next call for any key overwrites them."""
+        return _sealed_segment[: _seal_segment(self.address, data, _sealed_segment)]
+
+    def seal_close_notify(self) -> bytes:
+        _seal_close_notify(self.address, record := bytearray(HEADER_BYTES + len(_CLOSE_NOTIFY_PLAINTEXT) + TAG_BYTES))
+        return bytes(record)
+
+    def request_update(self) -> None:
+        """Make a KeyUpdate precede the next data, as the answer to the peer's (section 4.6.3)."""
+        self._state["is_update_requested"] = True

@@ -10,25 +10,18 @@ from typing import TYPE_CHECKING, Protocol
 import msgspec
 
 from relaytree.node.interface import Buffer
+from relaytree.node.io.record_kernels import MAX_SEGMENT_BYTES
 from relaytree.node.workers.messages import READ_WINDOW_BYTES, StreamFormat
 
 if TYPE_CHECKING:
-    from relaytree.node.io.tls.records import PlainRecords, RecordSealer
     from relaytree.node.io.tls.session import TlsSession
 
-# The most that is encrypted at once, which bounds the output that a blocked connection does not share with others.
-# It is at most `records.MAX_SPLIT_BYTES`.
-MAX_SEGMENT_BYTES = 192 << 10
 # tcpi_snd_mss, tcpi_unacked, tcpi_notsent_bytes and tcpi_snd_wnd of `struct tcp_info` (Linux 5.4).
 _TCP_INFO = struct.Struct("=16xI4xI116xI80xI")
 _ZERO_LINGER = struct.pack("ii", 1, 0)
 
-
-class Segment(msgspec.Struct, gc=False):
-    """The plaintext of one write, which connections share."""
-
-    data: bytes
-    records: "PlainRecords | None" = None
+# The plaintext of one write, which connections share. Its size bounds what a blocked one does not share.
+Segment = Buffer
 
 
 class Chunk(msgspec.Struct, eq=False, gc=False):
@@ -44,8 +37,9 @@ class Chunk(msgspec.Struct, eq=False, gc=False):
 
 def split_segments(data: bytes) -> list[Segment]:
     if len(data) <= MAX_SEGMENT_BYTES:
-        return [Segment(data)]
-    return [Segment(data[offset : offset + MAX_SEGMENT_BYTES]) for offset in range(0, len(data), MAX_SEGMENT_BYTES)]
+        return [data]
+    view = memoryview(data)
+    return [view[offset : offset + MAX_SEGMENT_BYTES] for offset in range(0, len(data), MAX_SEGMENT_BYTES)]
 
 
 class ConnectionListener(Protocol):
@@ -60,19 +54,18 @@ class ConnectionListener(Protocol):
 
 class Connection:
     __slots__ = (
-        "_descriptor",
         "_is_closing",
         "_is_read_deferred",
         "_is_reset_on_close",
         "_listener",
         "_loop",
         "_read_size_bytes",
-        "_sealer",
         "_segments",
         "_socket",
         "_tls",
         "_unsent",
         "chunks",
+        "descriptor",
         "format",
         "id",
         "is_blocked",
@@ -84,7 +77,7 @@ class Connection:
     def __init__(
         self, connection_id: int, descriptor: int, tls: "TlsSession | None", listener: ConnectionListener
     ) -> None:
-        self.id, self._descriptor, self._tls, self._listener = connection_id, descriptor, tls, listener
+        self.id, self.descriptor, self._tls, self._listener = connection_id, descriptor, tls, listener
         self.is_blocked = False  # Output is queued until `resume_writing`, or the connection is closed.
         self.is_buffering = False  # The client has closed its receive window since the present backlog began.
         self.is_handshaking = False  # From the answer to its ClientHello until its first plaintext.
@@ -95,7 +88,6 @@ class Connection:
         self._socket = socket.SocketType(fileno=descriptor)
         self._socket.setblocking(False)
         self._loop = asyncio.get_running_loop()
-        self._sealer: RecordSealer | None = None  # Of `_tls`.
         self._unsent = b""  # Encrypted already. It precedes `_segments`.
         self._segments: list[Segment] = []
         self._read_size_bytes = 0
@@ -106,7 +98,7 @@ class Connection:
         """Open the next read window, once the client has read the responses to its earlier requests."""
         self._read_size_bytes, self._is_read_deferred = 0, self.is_blocked
         if not self.is_blocked:
-            self._loop.add_reader(self._descriptor, self._handle_readable)
+            self._loop.add_reader(self.descriptor, self._handle_readable)
 
     def read_data(self) -> bytes:
         """Return plaintext, or nothing. Close the connection at its end."""
@@ -124,47 +116,53 @@ class Connection:
             return b""
         self.is_handshaking = not data and (self.is_handshaking or bool(output))
         if output:
-            self._send_data(output)
+            self.send_encrypted(output)
         self._read_size_bytes += len(data)
-        if self._read_size_bytes < READ_WINDOW_BYTES and self._descriptor >= 0:
-            self._loop.add_reader(self._descriptor, self._handle_readable)
+        if self._read_size_bytes < READ_WINDOW_BYTES and self.descriptor >= 0:
+            self._loop.add_reader(self.descriptor, self._handle_readable)
         return data
+
+    @property
+    def key_address(self) -> int | None:
+        """That of the sending `TrafficKey`; 0 without TLS, and None while only OpenSSL can encrypt."""
+        if self._tls is None:
+            return 0
+        return None if self._tls.sending_key is None else self._tls.sending_key.address
 
     def send_segments(self, segments: Sequence[Segment]) -> None:
         for segment in segments:
             if self.is_blocked:
                 self._segments.append(segment)
-            elif (sealer := self._sealer) is not None:
-                if (records := segment.records) is None:
-                    records = segment.records = sealer.split_records(segment.data)
-                if sealer.is_key_update_due:
-                    self._send_data(sealer.seal_key_update())
-                sealer.seal_records(records)
-                self._send_buffers(records.buffers, records.size_bytes)
-            elif self._tls is None:
-                self._send_buffers((segment.data,), len(segment.data))
-            else:
-                try:
-                    self._send_data(self._tls.encrypt_data(segment.data))
-                except ConnectionError:
-                    self.abort()
-                self._sealer = self._tls.sealer
+                continue
+            try:
+                self.send_encrypted(segment if self._tls is None else self._tls.encrypt_segment(segment))
+            except ConnectionError:
+                self.abort()
 
-    def send_body(self, data: Buffer, is_chunked: bool) -> None:
-        """Write a part of the body that no other connection shares."""
-        header, trailer = (b"%x\r\n" % len(data), b"\r\n") if is_chunked else (b"", b"")
-        if self._tls is None:
-            self._send_buffers((header, data, trailer), len(header) + len(data) + len(trailer))
-        else:
-            self.send_segments(split_segments(b"".join((header, data, trailer))))
+    def send_encrypted(self, data: Buffer) -> None:
+        """Send or copy `data`."""
+        if self.is_blocked:
+            self._unsent += data
+            return
+        try:
+            if (sent_bytes := os.writev(self.descriptor, (data,))) == len(data):
+                return
+        except BlockingIOError:
+            sent_bytes = 0
+        except OSError:
+            self.abort()
+            return
+        self.is_blocked, self._unsent = True, bytes(data[sent_bytes:])
+        self._loop.add_writer(self.descriptor, self._handle_writable)
+        self.detect_buffering()
 
     def resume_writing(self) -> None:
-        if self._descriptor < 0:
+        if self.descriptor < 0:
             return
         unsent, segments = self._unsent, self._segments
         self.is_blocked, self._unsent, self._segments = False, b"", []
         if unsent:
-            self._send_data(unsent)
+            self.send_encrypted(unsent)
         self.send_segments(segments)
         if self._is_closing:
             self.close()
@@ -194,11 +192,11 @@ class Connection:
             self.abort()
 
     def abort(self) -> None:
-        if self._descriptor >= 0:
-            self._loop.remove_reader(self._descriptor)
-            self._loop.remove_writer(self._descriptor)
+        if self.descriptor >= 0:
+            self._loop.remove_reader(self.descriptor)
+            self._loop.remove_writer(self.descriptor)
             self._socket.close()
-            self._descriptor, self.is_blocked = -1, True
+            self.descriptor, self.is_blocked = -1, True
             self._listener.handle_closed(self)
 
     def _read_tcp_info(self) -> tuple[int, ...]:
@@ -207,32 +205,12 @@ class Connection:
 
     def _send_final_alert(self) -> None:
         if self._tls is not None and not self._is_reset_on_close:
-            self._send_data(self._tls.encrypt_final_alert())
-
-    def _send_data(self, data: bytes) -> None:
-        self._send_buffers((data,), len(data))
-
-    def _send_buffers(self, buffers: Sequence[Buffer], size_bytes: int) -> None:
-        """Send or copy `buffers`, which are encrypted already and have `size_bytes` in total."""
-        if self.is_blocked:
-            self._unsent += b"".join(buffers)
-            return
-        try:
-            if (sent_bytes := os.writev(self._descriptor, buffers)) == size_bytes:
-                return
-        except BlockingIOError:
-            sent_bytes = 0
-        except OSError:
-            self.abort()
-            return
-        self.is_blocked, self._unsent = True, b"".join(buffers)[sent_bytes:]
-        self._loop.add_writer(self._descriptor, self._handle_writable)
-        self.detect_buffering()
+            self.send_encrypted(self._tls.encrypt_final_alert())
 
     def _handle_readable(self) -> None:
-        self._loop.remove_reader(self._descriptor)
+        self._loop.remove_reader(self.descriptor)
         self._listener.handle_readable(self)
 
     def _handle_writable(self) -> None:
-        self._loop.remove_writer(self._descriptor)
+        self._loop.remove_writer(self.descriptor)
         self._listener.handle_writable(self)

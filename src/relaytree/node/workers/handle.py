@@ -10,7 +10,7 @@ from collections.abc import Callable, Mapping
 
 from relaytree.model.refusal import Refusal
 from relaytree.node.interface import RECORD_OFFSET, Buffer
-from relaytree.node.io.child_process import ChildProcess, create_descriptor_sockets
+from relaytree.node.io.child_process import ChildProcess, Descriptors, create_descriptor_sockets, handle_messages
 from relaytree.node.io.frame_store import FrameStore, identify_frame
 from relaytree.node.workers import messages
 from relaytree.node.workers.load import WorkerLoad
@@ -115,6 +115,11 @@ class LocalWorker(WorkerHandle):
         self._descriptor_socket.close()
 
 
+def _run_worker_process(descriptors: Descriptors) -> None:
+    os.nice(5)  # A burst of handshakes must not keep the relay process's threads from their CPUs.
+    handle_messages(descriptors, CommandBatch, lambda *arguments: Worker(*arguments).apply_commands)
+
+
 class WorkerProcess(WorkerHandle):
     def __init__(
         self,
@@ -124,7 +129,7 @@ class WorkerProcess(WorkerHandle):
         handle_exit: Callable[["WorkerProcess"], None],
     ) -> None:
         self.child = ChildProcess(
-            "relaytree.node.workers",
+            _run_worker_process,
             queue.store.descriptor,
             list[Event],
             lambda events: handle_events(self, events),

@@ -14,9 +14,10 @@ from collections.abc import Callable, Iterator, Mapping, Sequence
 
 from relaytree.model.delay_histogram import DELAY_BUCKET_BOUNDS_MS, DELAY_BUCKET_COUNT
 from relaytree.model.refusal import Refusal
+from relaytree.node.io.record_kernels import MAX_SEGMENT_BYTES
 from relaytree.node.stamps import remove_stamp
 from relaytree.node.timing import GAP_TIMEOUT_S, HEARTBEAT_INTERVAL_S, RECOVERY_BOUND_S
-from relaytree.node.workers.connection import MAX_SEGMENT_BYTES, Chunk, Connection, Segment, split_segments
+from relaytree.node.workers.connection import Chunk, Connection, Segment, split_segments
 from relaytree.node.workers.messages import CommandBatch, Report
 from relaytree.node.workers.stream_groups import FormatGroup
 
@@ -103,7 +104,7 @@ class OutputScheduler:
                 ):
                     self._add_chunk(group, Chunk(data.tobytes(), batch.time_s, origin_time_us / 1e6), batch.send_time_s)
                     continue
-                stream.send_body(data, stream_format.is_chunked)
+                stream.send_segments(encode_body([data.tobytes()], stream_format.is_chunked))
                 self._sent_bytes += size
                 self._record_delay(now_s + wall_offset_s - origin_time_us / 1e6, 1)
 

@@ -10,9 +10,7 @@ from OpenSSL import SSL
 
 from relaytree.model.errors import InputError
 from relaytree.node.io.connections import PlainConnection
-from relaytree.node.io.record_format import HEADER
-from relaytree.node.io.record_kernels import MAX_RECORD_BYTES, TrafficKey, compute_sealed_size
-from relaytree.node.io.tls.records import KeyState
+from relaytree.node.io.record_kernels import HEADER, MAX_RECORD_BYTES, KeyState, TrafficKey, compute_sealed_size
 from relaytree.node.io.tls.session import TlsSession, create_context
 from relaytree.node.io.write_kernels import SEAL_BUFFER_SIZE
 from relaytree.runtime.config import CA_CERTIFICATE_FILE, IDENTITY_FILE, get_process_directory

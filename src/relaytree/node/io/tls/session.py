@@ -1,6 +1,6 @@
 """A TLS session in OpenSSL (sans-I/O).
 
-Invariant: once a `RecordSealer` has the sending key, OpenSSL's output is never returned, so no nonce is sent twice.
+Invariant: once a `TrafficKey` has the sending key, OpenSSL's output is never returned, so no nonce is sent twice.
 """
 
 import contextlib
@@ -11,12 +11,7 @@ from cryptography.exceptions import UnsupportedAlgorithm
 from cryptography.hazmat.primitives import serialization
 from OpenSSL import SSL
 
-from relaytree.node.io.record_format import HEADER, MAX_PLAINTEXT_BYTES
-from relaytree.node.io.tls.records import (
-    CIPHER_SUITES,
-    KeyState,
-    RecordSealer,
-)
+from relaytree.node.io.record_kernels import CIPHER_SUITES, HEADER, MAX_PLAINTEXT_BYTES, KeyState, TrafficKey
 
 CERTIFICATE_ERRORS = (ValueError, TypeError, UnsupportedAlgorithm, x509.InvalidVersion, SSL.Error, OSError)
 _READ_SIZE_BYTES = 1 << 16
@@ -32,7 +27,7 @@ class TlsSession:
         self._connection.set_app_data(self._secrets)
         (self._connection.set_accept_state if is_server else self._connection.set_connect_state)()
         self.is_established = self._has_tried_takeover = False
-        self.sealer: RecordSealer | None = None  # Callers may use it instead of `encrypt_data`, to share plaintext.
+        self.sending_key: TrafficKey | None = None  # Callers may seal records with it instead of `encrypt_segment`.
         self._record_count, self._last_record = 0, b""  # Of the output under the traffic key.
 
     def continue_handshake(self, data: bytes) -> bytes:
@@ -58,8 +53,8 @@ class TlsSession:
     def decrypt_data(self, data: bytes) -> tuple[bytes, bytes]:
         """Return the plaintext and the bytes to send. `data` may also belong to the handshake."""
         plaintext = output = b""
-        if self.sealer is not None:
-            self._connection.set_info_callback(functools.partial(_answer_key_update, self.sealer))
+        if self.sending_key is not None:
+            self._connection.set_info_callback(functools.partial(_answer_key_update, self.sending_key))
         if self.is_established:
             self._connection.bio_write(data)
         else:
@@ -71,23 +66,22 @@ class TlsSession:
             output += self._take_output()
         except SSL.Error as error:
             raise ConnectionResetError(f"the TLS session has ended: {error!r}") from error
-        return plaintext, output if self.sealer is None else b""
+        return plaintext, output if self.sending_key is None else b""
 
-    def encrypt_data(self, data: bytes) -> bytes:
-        """The first `data` that fills a record also sets `sealer`, if the session allows that."""
-        output = b""
-        if not self._has_tried_takeover and len(data) >= MAX_PLAINTEXT_BYTES:
-            plaintext, data = data[:MAX_PLAINTEXT_BYTES], data[MAX_PLAINTEXT_BYTES:]
-            output = self._encrypt_in_openssl(plaintext)
-            self.sealer, self._has_tried_takeover = self._create_sealer(plaintext), True
-        if self.sealer is not None:
-            return output + self.sealer.seal_data(data)
-        return output + self._encrypt_in_openssl(data)
+    def encrypt_segment(self, data: bytes | memoryview) -> bytes | memoryview:
+        """Like `TrafficKey.seal_segment`. The first `data` that fills a record sets `sending_key`, if possible."""
+        if self.sending_key is not None:
+            return self.sending_key.seal_segment(data)
+        if self._has_tried_takeover or len(data) < MAX_PLAINTEXT_BYTES:
+            return self._encrypt_in_openssl(data)
+        output = self._encrypt_in_openssl(plaintext := data[:MAX_PLAINTEXT_BYTES])
+        self.sending_key, self._has_tried_takeover = self._create_sending_key(plaintext), True
+        return output + self.encrypt_segment(data[MAX_PLAINTEXT_BYTES:])
 
     def encrypt_final_alert(self) -> bytes:
         """Return close_notify, or the alert that explains a failed handshake."""
-        if self.sealer is not None:
-            return self.sealer.seal_close_notify()
+        if self.sending_key is not None:
+            return self.sending_key.seal_close_notify()
         with contextlib.suppress(SSL.Error):  # The handshake is incomplete.
             self._connection.shutdown()
         return self._take_output()
@@ -104,23 +98,23 @@ class TlsSession:
         secrets = [self._secrets[_SECRET_LABELS[is_server]] for is_server in (self._is_server, not self._is_server)]
         return (cipher_suite, secrets[0], self._record_count), (cipher_suite, secrets[1], 0)
 
-    def _encrypt_in_openssl(self, data: bytes) -> bytes:
-        assert self.sealer is None
+    def _encrypt_in_openssl(self, data: bytes | memoryview) -> bytes:
+        assert self.sending_key is None
         try:
             self._connection.sendall(data)
         except SSL.Error as error:
             raise ConnectionResetError(f"the TLS session has ended: {error!r}") from error
         return self._take_output()
 
-    def _create_sealer(self, last_plaintext: bytes) -> RecordSealer | None:
+    def _create_sending_key(self, last_plaintext: bytes | memoryview) -> TrafficKey | None:
         """Return None with TLS 1.2, if OpenSSL has updated its key, or if the peer has negotiated smaller records."""
         secret, cipher_suite = self._secrets.get(_SECRET_LABELS[self._is_server]), self._connection.get_cipher_name()
         if secret is None or cipher_suite not in CIPHER_SUITES:
             return None
-        sealer = RecordSealer(cipher_suite, secret, self._record_count - 1)
+        key = TrafficKey(cipher_suite, secret, self._record_count - 1, is_sending=True)
         record, self._last_record = self._last_record, b""
         # An equal record proves the key, the sequence number and the size. The copy is never sent.
-        return sealer if sealer.seal_data(last_plaintext) == record else None
+        return key if bytes(key.seal_segment(last_plaintext)) == record else None
 
     def _take_output(self) -> bytes:
         output = b""
@@ -156,10 +150,10 @@ def create_context(pem: bytes) -> SSL.Context:
     return context
 
 
-def _answer_key_update(sealer: RecordSealer, connection: SSL.Connection, event: int, result: int) -> None:
+def _answer_key_update(key: TrafficKey, connection: SSL.Connection, event: int, result: int) -> None:
     """An info callback. KeyUpdate is the only handshake message that a client may send in an established session."""
     if event == SSL.SSL_CB_ACCEPT_LOOP:
-        sealer.is_key_update_due = True
+        key.request_update()
 
 
 def _store_traffic_secret(connection: SSL.Connection, line: bytes) -> None:
