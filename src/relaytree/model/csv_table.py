@@ -140,6 +140,10 @@ class CsvTable:
         if not minimum <= self.row_count <= maximum:
             raise InputError(f"{self.path}: has {self.row_count} rows; expected {minimum} to {maximum}")
 
+    def reject_confidential_value(self, row: int, column: str, cause: str) -> NoReturn:
+        """The error omits the value, because the planner logs the errors of `apply`."""
+        raise InputError(f"{self.path}:{self._find_line(row)}: column {column!r} is invalid: {cause}")
+
     def _raise_error(self, row: int, column: str, cause: str) -> NoReturn:
         value = self._get_column(column)[row].as_py()[: 2 * MAX_NAME_LENGTH]
         raise InputError(f"{self.path}:{self._find_line(row)}: column {column!r} has value {value!r}: {cause}")

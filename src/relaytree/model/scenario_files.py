@@ -16,6 +16,7 @@ from numpy.typing import NDArray
 from relaytree.model.addresses import is_valid_address, is_valid_http_url
 from relaytree.model.csv_table import CsvTable, escape_cell
 from relaytree.model.errors import InputError
+from relaytree.model.input_urls import InputUrl, parse_input_url
 from relaytree.model.records import MAX_FRAME_SIZE_BYTES
 from relaytree.model.scenario import (
     DEMAND_DTYPE,
@@ -49,7 +50,7 @@ _COLUMNS = {
     ),
     "channels": (
         ("channel", "origin", "bitrate_kbps", "fps", "keyframe_interval_s", "keyframe_ratio"),
-        ("delay_bound_ms", "backup_origin", "program", "priority"),
+        ("delay_bound_ms", "backup_origin", "program", "priority", "input_url", "backup_input_url"),
     ),
     "demand": (("time_s", "channel", "edge", "viewers"), ()),
     "faults": (("time_s", "action", "target"), ("duration_s", "level", "period_s")),
@@ -100,7 +101,7 @@ def write_scenario(scenario: Scenario, directory: Path, is_compressed: bool = Tr
                 *(c.name, nodes[c.origin].name),
                 *(c.bitrate_kbps, c.fps, c.keyframe_interval_s, c.keyframe_ratio, c.delay_bound_ms),
                 None if c.backup_origin is None else nodes[c.backup_origin].name,
-                *(c.program, c.priority),
+                *(c.program, c.priority, c.input_url, c.backup_input_url),
             )
             for c in channels
             if not c.is_removed
@@ -251,6 +252,8 @@ def _read_channels(table: CsvTable, nodes: Sequence[Node]) -> tuple[Channel, ...
             backup_origins,
             table.get_optional_names("program"),
             table.get_integers("priority", -_MAX_PRIORITY, _MAX_PRIORITY, 0).tolist(),
+            [text or None for text in table.get_texts("input_url")],
+            [text or None for text in table.get_texts("backup_input_url")],
         )
     )
     is_distinct = [channel.backup_origin != channel.origin for channel in channels]
@@ -269,7 +272,27 @@ def _read_channels(table: CsvTable, nodes: Sequence[Node]) -> tuple[Channel, ...
     table.require("program", has_same_origins, "expected the origin and backup_origin of the program's first channel")
     is_within_limit = [math.ceil(channel.keyframe_size_bytes) <= MAX_FRAME_SIZE_BYTES for channel in channels]
     table.require("bitrate_kbps", is_within_limit, f"gives keyframes above the limit of {MAX_FRAME_SIZE_BYTES} bytes")
+    _check_input_urls(table, channels, nodes)
     return channels
+
+
+def _check_input_urls(table: CsvTable, channels: Sequence[Channel], nodes: Sequence[Node]) -> None:
+    listeners: dict[tuple[int, int], dict[InputUrl, str]] = {}  # By origin and port, with their channels' names.
+    for row, channel in enumerate(channels):
+        for column, origin in (("input_url", channel.origin), ("backup_input_url", channel.backup_origin)):
+            if (text := getattr(channel, column)) is None:
+                continue
+            if origin is None:
+                table.reject_confidential_value(row, column, "it requires a backup_origin")
+            try:
+                url = parse_input_url(text)
+            except InputError as error:
+                table.reject_confidential_value(row, column, str(error))
+            names = listeners.setdefault((origin, url.port), {})
+            if name := next((name for other_url, name in names.items() if url.conflicts_with(other_url)), None):
+                cause = f"{nodes[origin].name} already listens on port {url.port} for channel {name!r}"
+                table.reject_confidential_value(row, column, cause)
+            names[url] = channel.name
 
 
 def _get_node_indexes(table: CsvTable, role: NodeRole, nodes: Sequence[Node]) -> NDArray[np.int32]:

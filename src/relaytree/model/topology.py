@@ -76,6 +76,11 @@ class Channel(msgspec.Struct, frozen=True, gc=False):
     backup_origin: int | None = None  # `origin_assignment` decides which of the two is active.
     program: str | None = None  # Channels with the same value are renditions, and have aligned keyframes.
     priority: int = 0  # A higher one is admitted first, is shed last, and may displace lower ones.
+    input_url: str | None = None  # Where `origin` listens for the channel's MPEG-TS; see `input_urls`.
+    backup_input_url: str | None = None  # The same for `backup_origin`.
+
+    def get_input_url(self, node: int) -> str | None:
+        return {self.backup_origin: self.backup_input_url, self.origin: self.input_url}.get(node)
 
     @property
     def frames_per_keyframe(self) -> int:
