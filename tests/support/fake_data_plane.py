@@ -65,6 +65,7 @@ class FakeDataPlane:
         self._announced_times_us: dict[int, int] = {}
         self.overload: Refusal | None = None
         self.cpu_refusal: Refusal | None = None
+        self._refused_channels: set[int] = set()
         self.replay_requests: list[int] = []
         self.history_requests: list[int] = []
         self.descriptor: Descriptor | None = None
@@ -98,8 +99,13 @@ class FakeDataPlane:
     def set_frame_filter(self, frame_filter) -> None:
         self._filter_frames = frame_filter
 
-    def admit_channel(self, channel: int) -> Refusal | None:
+    def admit_channel(self, channel: int, viewer_count: int) -> Refusal | None:
+        if self.cpu_refusal is not None:
+            self._refused_channels.add(channel)
         return self.cpu_refusal
+
+    def refuse_retry(self, channel: int) -> Refusal | None:
+        return self.cpu_refusal if channel in self._refused_channels else None
 
     def get_retry_grace_s(self) -> float:
         return RETRY_GRACE_S

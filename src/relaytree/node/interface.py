@@ -254,8 +254,11 @@ class DataPlane(Protocol):
     def get_overload(self, channel: int | None = None) -> Refusal | None:
         """Return why no stream of the watched `channel` may start now. Without one: why the node is overloaded."""
 
-    def admit_channel(self, channel: int) -> Refusal | None:
-        """Return why the node has no CPU time to join `channel`. Call this once for each request, before watching."""
+    def admit_channel(self, channel: int, viewer_count: int) -> Refusal | None:
+        """Return why the node has no CPU time to join `channel`. After None, the caller must watch it."""
+
+    def refuse_retry(self, channel: int) -> Refusal | None:
+        """Return a refusal if `admit_channel` has recently refused `channel`, and would do so again."""
 
     def get_retry_grace_s(self) -> float:
         """Return how long a channel stays watched after a refusal, so that a retry continues its join or repair."""

@@ -19,6 +19,7 @@ from relaytree.node.final_answers import check_missed_revocation, confirm_error
 from relaytree.node.ingest.publishing import PublishingService
 from relaytree.node.interface import DataPlane
 from relaytree.node.output.hls.service import HlsService
+from relaytree.node.output.retry_filter import RetryFilter
 from relaytree.node.output.stream_protocol import SESSION_RESOURCE, STREAM_ROUTE, StreamProtocol, StreamRequest
 from relaytree.node.output.subscriptions import SubscriptionService
 from relaytree.node.recent_failures import RecentFailures
@@ -49,6 +50,8 @@ class NodeApi:
         pool.create_protocol = self._create_protocol = partial(StreamProtocol, server, self._open_stream)
         pool.requests.record_work = data_plane.record_deferrable_work
         self._recent_failures = RecentFailures()
+        self._retries = RetryFilter(data_plane, server, pool, self._recent_failures.record_refusal)
+        pool.take_connection = self._retries.take_connection
         self._reported_delay_counts = [0] * DELAY_BUCKET_COUNT
         frames_path, stream_path = "/v1/channels/{channel:[^/]+}/frames", "/v1/channels/{channel:[^/]+}/stream.ts"
         server.add_route("PUT", frames_path, "publish", publishing.put_frames)
@@ -90,6 +93,7 @@ class NodeApi:
         self._subscriptions.close_all(refusal)
         self._publishing.close_all(refusal)
         self._hls.close()
+        self._retries.close()
 
     def _is_edge(self) -> bool:
         plan = self._data_plane.plan

@@ -1,46 +1,56 @@
 """Which waits for a CPU stop joins, and how joins resume."""
 
+import itertools
 import random
 
 import pytest
 
 from relaytree.node.core.links.cpu_pressure import SAMPLE_INTERVAL_S, CpuPressure, CpuTimes
+from relaytree.node.core.links.join_limiter import REFUSAL_RETENTION_S, JoinLimiter
 
-SLICE_COUNT = 20
+SLICE_COUNT, CHANNEL_COUNT = 20, 10
 
 
 class Host:
     def __init__(self):
-        self.pressure, self.now_s, self._times = CpuPressure("edge", random.Random(1)), 0.0, CpuTimes(0.0, 0.0, 0)
+        self.pressure, self.now_s, self._times = CpuPressure("edge"), 0.0, CpuTimes(0.0, 0.0, 0)
+        self.joins, self._channels = JoinLimiter(self.pressure, random.Random(1)), itertools.count()
+        self.add_samples(1, 0.0)
 
-    def add_samples(self, count, wait_s, delay_share=0.2, utilization=0.05):
+    def add_samples(self, count, wait_s, delay_share=0.2, utilization=0.05, idle_share=0.0):
         for _ in range(count):
-            changes = utilization * SAMPLE_INTERVAL_S, wait_s * SLICE_COUNT, SLICE_COUNT
+            changes = utilization * SAMPLE_INTERVAL_S, wait_s * SLICE_COUNT, SLICE_COUNT, idle_share * SAMPLE_INTERVAL_S
             self._times = CpuTimes(*map(sum, zip(self._times, changes, strict=True)))
             self.now_s += SAMPLE_INTERVAL_S
-            self.pressure.record_sample(self._times, lambda: delay_share, 10, self.now_s)
+            self.pressure.record_sample(self._times, lambda: delay_share, True, self.now_s)
+            self.joins.update_tokens(CHANNEL_COUNT, self.now_s)
+
+    def admit_join(self, channel, viewer_count=1):
+        return self.joins.admit_join(channel, viewer_count, self.now_s) is None
 
     def count_admitted_joins(self):
-        return sum(self.pressure.admit_join(self.now_s) is None for _ in range(100))
+        return sum(self.admit_join(next(self._channels)) for _ in range(100))
 
 
 @pytest.mark.parametrize(
-    ("sample_count", "wait_s", "delay_share", "utilization", "expected_count"),
+    ("sample_count", "wait_s", "delay_share", "utilization", "idle_share", "expected_count"),
     [
-        (9, 0.001, 0.9, 0.8, 100),  # A long path, on a host with time.
-        (9, 0.006, 0.3, 0.1, 100),  # Other programs keep the host busy, and frames have slack.
-        (1, 0.020, 2.0, 0.1, 100),
-        (4, 0.010, 0.7, 0.1, 0),
-        (9, 0.012, 0.3, 0.1, 0),
-        (2, 0.040, 0.0, 0.1, 0),
-        (2, 0.000, 0.2, 0.95, 0),
+        (9, 0.001, 0.9, 0.8, 0.0, 100),  # A long path, on a host with time.
+        (9, 0.006, 0.3, 0.1, 0.0, 100),  # Other programs keep the host busy, and frames have slack.
+        (1, 0.020, 2.0, 0.1, 0.0, 100),
+        (9, 0.030, 0.7, 0.1, 0.1, 100),  # Bursts on a host with idle time.
+        (9, 0.030, 1.2, 0.1, 0.5, 0),  # A quota.
+        (4, 0.010, 0.9, 0.1, 0.0, 0),
+        (9, 0.012, 0.3, 0.1, 0.0, 0),
+        (2, 0.040, 0.0, 0.1, 0.0, 0),
+        (2, 0.000, 0.2, 0.95, 0.9, 0),
     ],
 )
 def test_only_a_lasting_and_harmful_shortage_stops_joins(
-    sample_count, wait_s, delay_share, utilization, expected_count
+    sample_count, wait_s, delay_share, utilization, idle_share, expected_count
 ):
     host = Host()
-    host.add_samples(sample_count, wait_s, delay_share, utilization)
+    host.add_samples(sample_count, wait_s, delay_share, utilization, idle_share)
     assert host.count_admitted_joins() == expected_count
 
 
@@ -51,13 +61,37 @@ def test_saturation_without_a_refusal_leaves_no_limit():
     assert host.count_admitted_joins() == 100
 
 
-@pytest.mark.parametrize(("wait_s", "min_count", "max_count"), [(0.004, 0, 2), (0.001, 100, 1000)])
-def test_joins_resume_slowly_until_the_host_is_no_longer_contended(wait_s, min_count, max_count):
+@pytest.mark.parametrize(
+    ("wait_s", "idle_share", "min_count", "max_count"),
+    [(0.004, 0.0, 0, 2), (0.004, 0.2, 1, 4), (0.001, 0.6, 100, 1400), (0.0001, 0.0, 100, 1400)],
+)
+def test_joins_resume_in_proportion_to_the_idle_time(wait_s, idle_share, min_count, max_count):
     host, counts = Host(), []
     host.add_samples(2, 0.1)
     assert host.count_admitted_joins() == 0
-    for _ in range(14):
-        host.add_samples(1, wait_s)
+    for _ in range(18):
+        host.add_samples(1, wait_s, idle_share=idle_share)
         counts.append(host.count_admitted_joins())
     assert sum(counts[:2]) <= 2
     assert min_count <= sum(counts) <= max_count
+
+
+def test_most_watched_channel_gets_the_first_token():
+    host, admitted_channels = Host(), []
+    host.add_samples(2, 0.1)
+    while len(admitted_channels) < 3 and host.now_s < 60:
+        channels = [channel for channel in range(1, 9) if channel not in admitted_channels]
+        admitted_channels += [channel for channel in channels if host.admit_join(channel, viewer_count=channel)]
+        host.add_samples(1, 0.004, idle_share=0.2)
+    assert admitted_channels == [8, 7, 6]
+
+
+def test_retry_is_refused_only_while_its_refusal_is_recent():
+    host = Host()
+    host.add_samples(2, 0.1)
+    assert host.joins.refuse_retry(5, host.now_s) is None
+    assert not host.admit_join(5)
+    assert "CPU of the host of edge" in host.joins.refuse_retry(5, host.now_s).message
+    host.add_samples(round(REFUSAL_RETENTION_S / SAMPLE_INTERVAL_S) + 2, 0.004)
+    assert host.joins.refuse_retry(5, host.now_s) is None
+    assert host.count_admitted_joins() == 100

@@ -243,14 +243,23 @@ class ForwardingCore:
             return admission_probes.describe_probe(self.state)
         return state.route.overload or revocation.check_path_delay(self.state, state)
 
-    def admit_channel(self, channel: int) -> Refusal | None:
-        node = self.state
-        if (state := node.channels.get(channel)) is not None:
-            is_joining = state.viewers.watcher and node.clock() < state.viewers.watch_time_s + AVOIDANCE_DURATION_S
-            if state.is_healthy or is_joining or missing_frames.is_frame_missing(state, OPEN_END):
-                return None
-        refusal = node.overload.cpu.admit_join(node.clock())
-        return None if refusal is None or node.has_high_priority(channel) else refusal
+    def admit_channel(self, channel: int, viewer_count: int) -> Refusal | None:
+        if self._is_admitted(channel):
+            return None
+        refusal = self.state.overload.joins.admit_join(channel, viewer_count, self.state.clock())
+        return None if refusal is None or self.state.has_high_priority(channel) else refusal
+
+    def refuse_retry(self, channel: int) -> Refusal | None:
+        refusal = self.state.overload.joins.refuse_retry(channel, self.state.clock())
+        is_exempt = refusal is None or self._is_admitted(channel) or self.state.has_high_priority(channel)
+        return None if is_exempt else refusal
+
+    def _is_admitted(self, channel: int) -> bool:
+        """Return whether the node receives `channel`, or is joining or repairing it."""
+        if (state := self.state.channels.get(channel)) is None:
+            return False
+        is_joining = state.viewers.watcher and self.state.clock() < state.viewers.watch_time_s + AVOIDANCE_DURATION_S
+        return bool(state.is_healthy or is_joining or missing_frames.is_frame_missing(state, OPEN_END))
 
     def get_retry_grace_s(self) -> float:
         return RETRY_GRACE_S + self.state.overload.cpu.round_trip_delay_s

@@ -103,9 +103,13 @@ class NetworkNode(ForwardingCore):
         self._epoch_adoption.set()
         self._epoch_adoption.clear()
 
-    def admit_channel(self, channel: int) -> Refusal | None:
+    def admit_channel(self, channel: int, viewer_count: int) -> Refusal | None:
         self._poller.measure_load(time.monotonic())  # A node without channels has no polls.
-        return super().admit_channel(channel)
+        return super().admit_channel(channel, viewer_count)
+
+    def refuse_retry(self, channel: int) -> Refusal | None:
+        self._poller.measure_load(time.monotonic())
+        return super().refuse_retry(channel)
 
     def record_deferrable_work(self, duration_s: float) -> None:
         self._poller.deferrable_cpu_time_s += duration_s

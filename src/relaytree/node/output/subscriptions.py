@@ -1,7 +1,6 @@
 """Viewers' requests: GET frames, GET stream.ts and PATCH subscriptions."""
 
 import asyncio
-import math
 import secrets
 import time
 from collections.abc import Callable
@@ -32,7 +31,7 @@ from relaytree.node.output.responses import (
 from relaytree.node.output.steering import BLOCKED_TIMEOUT_S, Router, SteeredRequest
 from relaytree.node.output.stream_protocol import SESSION_RESOURCE, StreamProtocol, StreamRequest
 from relaytree.node.requests import get_drain_reason, is_out_of_service, resolve_channel
-from relaytree.node.timing import ADMISSION_TIMEOUT_S, AVOIDANCE_DURATION_S, MIN_RETRY_DELAY_S, RESPONSE_MARGIN_S
+from relaytree.node.timing import ADMISSION_TIMEOUT_S, MIN_RETRY_DELAY_S, RESPONSE_MARGIN_S
 from relaytree.node.workers.load import WorkerLoad
 from relaytree.node.workers.messages import StreamFormat
 from relaytree.node.workers.pool import WorkerPool
@@ -92,7 +91,6 @@ class SubscriptionService:
         self.subscriptions: dict[str, tuple[ChannelFeed, Viewer]] = {}
         self._data_plane, self._pool, self._steered_count = data_plane, pool, 0
         self._feeds: dict[int, ChannelFeed] = {}
-        self._refusal_times_s: dict[int, float] = {}  # By channel: of the latest refusal for CPU time.
         self.router = Router(
             data_plane.plan, data_plane.probe_free_share, self._get_own_signed_share, data_plane.reserve_viewer_capacity
         )
@@ -132,7 +130,7 @@ class SubscriptionService:
         if (refusal := protocol.transport.refusal) is not None:
             raise HttpError(503, refusal.reason, refusal.message)
         if steering is None:
-            await self._admit_channel(channel, protocol.get_arrival_time_s())
+            await self._admit_channel(channel, parameters[0], protocol.get_arrival_time_s())
         sink = (RecordResponse if request.is_head else _SINK_TYPES[request.resource])(protocol.transport, self.counters)
         viewer = Viewer(sink, *parameters, is_steered=steering is not None)
         viewer.accepts_gap = not isinstance(sink, TransportStreamResponse)
@@ -228,7 +226,7 @@ class SubscriptionService:
         handle_admission: Callable[[], None] | None,
     ) -> str | None:
         self._verify_channel_index(request.channel_name, channel)
-        if steering is not None and (refusal := self._data_plane.admit_channel(channel)) is not None:
+        if steering is not None and (refusal := self._data_plane.admit_channel(channel, viewer.viewer_count)):
             raise HttpError(503, refusal.reason, refusal.message)
         feed, sink, subscription_id = self.get_feed(channel), viewer.sink, secrets.token_hex(12)
         assert isinstance(sink, RecordResponse)
@@ -274,13 +272,13 @@ class SubscriptionService:
             if protocol.handle_disconnect is None:
                 release_viewer()
 
-    async def _admit_channel(self, channel: int, request_time_s: float) -> None:
+    async def _admit_channel(self, channel: int, viewer_count: int, request_time_s: float) -> None:
         """A refusal for CPU time costs no subscription and no report. That of a retry is late, so retries are few."""
-        if (refusal := self._data_plane.admit_channel(channel)) is not None:
-            is_retry = request_time_s < self._refusal_times_s.get(channel, -math.inf) + AVOIDANCE_DURATION_S
-            self._refusal_times_s[channel] = request_time_s
-            if is_retry:
-                await asyncio.sleep(request_time_s + _RETRY_REFUSAL_DELAY_S - time.monotonic())
+        if (refusal := self._data_plane.refuse_retry(channel)) is not None:
+            await asyncio.sleep(request_time_s + _RETRY_REFUSAL_DELAY_S - time.monotonic())
+        else:
+            refusal = self._data_plane.admit_channel(channel, viewer_count)
+        if refusal is not None:
             raise HttpError(503, refusal.reason, refusal.message)
 
     async def _acquire_capacity(

@@ -55,6 +55,7 @@ class WorkerPool:
     def __init__(self, max_process_count: int) -> None:
         self.max_process_count = max_process_count
         self.handle_reports: Callable[[], None] = lambda: None
+        self.take_connection: Callable[[socket.socket], bool] = lambda _socket: False  # Offered each without TLS.
         self.local_worker = LocalWorker(self._handle_events)
         self.router = FrameRouter(self.local_worker.queue)
         self.processes: list[WorkerProcess] = []
@@ -76,7 +77,7 @@ class WorkerPool:
         self._request_duration_s = 0.0  # In this process, since the previous round of reports.
         self._restart_time_s = self._relay_share = 0.0
         self._report_time_s, self._cpu_time_s = time.monotonic(), time.thread_time()
-        self._is_listening = self._is_accepting = False
+        self._is_listening = self._is_accepting = self._is_polled = self._has_backlog = False
 
     def start_listening(self, listener: socket.socket, settings: ListenerSettings) -> Callable[[], int]:
         self._listener, self._settings, self._is_listening = listener, settings, True
@@ -125,16 +126,23 @@ class WorkerPool:
     def _count_connections(self) -> int:
         return sum(len(worker.transports) for worker in self.list_workers())
 
+    def set_polled(self, is_polled: bool) -> None:
+        """While the caller polls with `accept_connections`, the listener is watched only to drain a long backlog."""
+        self._is_polled = is_polled
+        self._set_accepting(True)
+
     def _set_accepting(self, is_accepting: bool) -> None:
+        is_accepting &= self._has_backlog or not self._is_polled
         if is_accepting and not self._is_accepting:
-            self._loop.add_reader(self._listener.fileno(), self._accept_connections)
+            self._loop.add_reader(self._listener.fileno(), self.accept_connections)
         elif self._is_accepting and not is_accepting:
             self._loop.remove_reader(self._listener.fileno())
         self._is_accepting = is_accepting
 
-    def _accept_connections(self) -> None:
+    def accept_connections(self) -> None:
         settings, connection_count = self._settings, self._count_connections() - len(self._excess_transports)
         ssl_context = None if settings.certificate is None else settings.certificate.get_context()
+        self._has_backlog, previous_count = False, connection_count
         for _ in range(_ACCEPT_BATCH_SIZE):
             is_excess = connection_count >= settings.max_connection_count
             if is_excess and len(self._excess_transports) >= settings.max_excess_count:
@@ -143,10 +151,13 @@ class WorkerPool:
             try:
                 client_socket, address = self._listener.accept()
             except (BlockingIOError, ConnectionError):
+                self._set_accepting(True)
                 break
             except OSError:  # No descriptor is free. The next round of reports tries again.
                 self._set_accepting(False)
                 break
+            if ssl_context is None and self.take_connection(client_socket):
+                continue
             worker, connection_id = self._select_worker(), next(self._connection_ids)
             extra = {"peername": address, "sslcontext": ssl_context}
             transport = WorkerTransport(worker, connection_id, self.create_protocol, extra)
@@ -155,8 +166,12 @@ class WorkerPool:
                 self._excess_transports.add(transport)
             connection_count += 1
             self._add_transport(transport, client_socket)
-        self._send_sockets()
-        self._schedule_reports()
+        else:
+            self._has_backlog = True
+            self._set_accepting(True)
+        if connection_count > previous_count or not self._is_polled:
+            self._send_sockets()
+            self._schedule_reports()
 
     def _select_worker(self) -> WorkerHandle:
         """Fill the workers in order, so that the last ones become idle when the audience shrinks."""

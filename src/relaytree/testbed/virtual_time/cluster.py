@@ -43,7 +43,8 @@ class VirtualCluster(LocalCluster):
         provisioning.write_state_directory(state, topology, layout, settings)
         generator, conditions = random.Random(f"clocks {seed}"), network.conditions
         self.machines: dict[str, Machine] = {}
-        records, cores = [], SharedCores(conditions.core_count) if conditions.core_count else None
+        cores = SharedCores(conditions.core_count, lambda: network.scheduler.now_s) if conditions.core_count else None
+        records = []
         for process in layout.processes:
             if process.site is not None:
                 url, site = f"http://{process.http_address}", layout.site_names[process.site]

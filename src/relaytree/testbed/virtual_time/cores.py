@@ -7,14 +7,19 @@ TIME_SLICE_S = 0.003  # A process that stays runnable keeps its core for this lo
 
 
 class SharedCores:
-    def __init__(self, core_count: int) -> None:
-        self._free_count = core_count
+    def __init__(self, core_count: int, clock: Callable[[], float]) -> None:
+        self._core_count = self._free_count = core_count
+        self._clock, self._change_time_s, self._idle_time_s = clock, clock(), 0.0
         self._waiting_callbacks: deque[Callable[[], None]] = deque()
+
+    def get_idle_time_s(self) -> float:
+        """Return the mean over the cores."""
+        return self._idle_time_s + (self._clock() - self._change_time_s) * self._free_count / self._core_count
 
     def acquire_core(self, callback: Callable[[], None]) -> None:
         """Call `callback`, now or later, once it has a core."""
         if self._free_count:
-            self._free_count -= 1
+            self._change_free_count(-1)
             callback()
         else:
             self._waiting_callbacks.append(callback)
@@ -23,4 +28,8 @@ class SharedCores:
         if self._waiting_callbacks:
             self._waiting_callbacks.popleft()()
         else:
-            self._free_count += 1
+            self._change_free_count(1)
+
+    def _change_free_count(self, change: int) -> None:
+        self._idle_time_s, self._change_time_s = self.get_idle_time_s(), self._clock()
+        self._free_count += change

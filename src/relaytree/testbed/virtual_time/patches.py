@@ -27,6 +27,7 @@ from structlog.typing import EventDict
 
 from relaytree.controller.planner.worker import WorkerState
 from relaytree.controller.planner.worker_process import start_worker
+from relaytree.node.io.idle_time import read_idle_time_s
 from relaytree.node.io.tick import SchedulerTimes, read_scheduler_times
 from relaytree.runtime import logs
 from relaytree.runtime.limits import read_available_memory_bytes
@@ -171,6 +172,11 @@ def _patch_product(scheduler: Scheduler) -> None:
         process = scheduler.current_process
         return SchedulerTimes(int(1e9 * process.cpu_time_s), int(1e9 * process.wait_time_s), process.slice_count)
 
+    def read_simulated_idle_time_s() -> float:
+        cores = scheduler.current_machine.shared_cores
+        return scheduler.now_s - scheduler.current_process.cpu_time_s if cores is None else cores.get_idle_time_s()
+
+    _replace_function(read_idle_time_s, read_simulated_idle_time_s)
     _replace_function(start_worker, start_inline_worker)
     _replace_function(read_scheduler_times, read_simulated_times)
     _replace_function(read_available_memory_bytes, lambda: AVAILABLE_MEMORY_BYTES)

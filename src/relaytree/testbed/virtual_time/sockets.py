@@ -147,7 +147,9 @@ class VirtualSocket:
     def sendmsg(self, buffers: Iterable[bytes | memoryview]) -> int:
         return self.send(b"".join(buffers))
 
-    def recv(self, max_size: int) -> bytes:
+    def recv(self, max_size: int, flags: int = 0) -> bytes:
+        if flags & socket.MSG_PEEK and self._unread_parts:
+            return b"".join(self._unread_parts)[:max_size]
         return b"".join(self._take_unread_parts(max_size))
 
     def recv_into(self, buffer: Any) -> int:

@@ -8,6 +8,7 @@ from collections.abc import Hashable
 from relaytree.model.refusal import Refusal
 from relaytree.node.core.links.capacity import CapacityEstimator
 from relaytree.node.core.links.cpu_pressure import CpuPressure
+from relaytree.node.core.links.join_limiter import JoinLimiter
 from relaytree.node.timing import (
     AVOIDANCE_DURATION_S,
     MAX_LAG_S,
@@ -22,7 +23,8 @@ _STARVED_SHARE = 0.55
 class OverloadState:
     def __init__(self, name: str, generator: random.Random) -> None:
         self._name = name
-        self.cpu = CpuPressure(name, generator)
+        self.cpu = CpuPressure(name)
+        self.joins = JoinLimiter(self.cpu, generator)
         self.ingress = CapacityEstimator()  # Of all incoming links together, and of the process that reads them.
         self.ingress_limit_time_s = -math.inf  # When `ingress`, and not one link, was last found to be the bottleneck.
         self.capacity_loss_time_s = -math.inf  # When that last removed a channel that had not just joined.

@@ -49,7 +49,8 @@ class LoadShedder:
         """No node knows the excess of a saturated host, so each sheds a share of its channels while one is late."""
         node, cpu = self._node, self._node.overload.cpu
         was_late = cpu.is_host_saturated(now_s) and cpu.delay_share > 1
-        cpu.record_sample(times, self._measure_delay_share, len(node.channels), now_s)
+        cpu.record_sample(times, self._measure_delay_share, bool(node.channels), now_s)
+        node.overload.joins.update_tokens(len(node.channels), now_s)
         if was_late and cpu.is_host_saturated(now_s) and cpu.delay_share > 1:
             upstreams = self._ranking.sort_upstreams(node.incoming_links.values(), now_s)
             for upstream in upstreams[: int(_CPU_SHED_SHARE * len(upstreams) + node.generator.random())]:

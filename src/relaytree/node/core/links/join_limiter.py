@@ -1,0 +1,78 @@
+"""The rate at which an edge takes new channels while its host is short of CPU time. See journal/cpu-admission.md.
+
+No process knows how many others admit joins on its host. So each grows in proportion to its own channels and to the
+host's idle time above a reserve, which bounds the sum. The most watched of the refused channels go first: they are
+also the cheapest, because a nearby node carries them.
+
+state    joins                        ends when
+free     unlimited                    a saturation refuses a join
+limited  one for each token; none     the rate, which doubles in each sample with ample idle time, is high; or
+         while the host is saturated  no join has been refused for `REFUSAL_RETENTION_S`
+"""
+
+import math
+import random
+
+from relaytree.model.refusal import Refusal
+from relaytree.node.core.links.cpu_pressure import SAMPLE_INTERVAL_S, CpuPressure
+from relaytree.node.timing import RECOVERY_BOUND_S
+
+REFUSAL_RETENTION_S = 2.5 * RECOVERY_BOUND_S  # Longer than the time between a viewer's retries.
+_RESERVED_IDLE_SHARE, _AMPLE_IDLE_SHARE = 0.08, 0.3
+_GROWTH_RATE = 0.3  # New channels per second, for each present one, on a host that is entirely idle.
+_MAX_JOIN_RATE = 100.0
+
+
+class JoinLimiter:
+    def __init__(self, cpu: CpuPressure, generator: random.Random) -> None:
+        self._cpu, self._generator = cpu, generator
+        self._is_limited = False
+        self._token_count, self._rate_factor, self._time_s = 0.0, 1.0, 0.0
+        self._refusals: dict[int, tuple[float, int]] = {}  # By channel: the latest time, and the viewers of a request.
+
+    def update_tokens(self, channel_count: int, now_s: float) -> None:
+        """Call this after each sample of `cpu`."""
+        interval_s, self._time_s = min(now_s - self._time_s, RECOVERY_BOUND_S), now_s
+        if not self._refusals:
+            self._is_limited = False
+            return
+        min_time_s = now_s - REFUSAL_RETENTION_S
+        self._refusals = {channel: entry for channel, entry in self._refusals.items() if entry[0] > min_time_s}
+        idle_share = _AMPLE_IDLE_SHARE if self._cpu.has_short_waits else 0.0
+        idle_share = max(idle_share, self._cpu.idle_share)
+        has_ample_time = self._is_limited and idle_share >= _AMPLE_IDLE_SHARE
+        self._rate_factor = self._rate_factor * math.pow(2, interval_s / SAMPLE_INTERVAL_S) if has_ample_time else 1.0
+        rate = self._rate_factor * _GROWTH_RATE * (channel_count + 1) * max(0.0, idle_share - _RESERVED_IDLE_SHARE)
+        # Tokens wait for the retries of the most watched channels, and a second one passes over a viewer that has left.
+        self._token_count = min(self._token_count + rate * interval_s, 2 + rate * REFUSAL_RETENTION_S)
+        self._is_limited &= rate < _MAX_JOIN_RATE
+
+    def admit_join(self, channel: int, viewer_count: int, now_s: float) -> Refusal | None:
+        """Decide on a request for a channel that the node lacks. A result of None takes a token."""
+        if (refusal := self._find_refusal(viewer_count, now_s)) is None:
+            self._token_count -= self._is_limited
+            self._refusals.pop(channel, None)
+        else:
+            self._refusals[channel] = now_s, viewer_count
+        return refusal
+
+    def refuse_retry(self, channel: int, now_s: float) -> Refusal | None:
+        """Repeat the recent refusal of `channel`. Return None if there was none, or if `admit_join` may admit it."""
+        if (entry := self._refusals.get(channel)) is None or (refusal := self._find_refusal(entry[1], now_s)) is None:
+            return None
+        self._refusals[channel] = now_s, entry[1]
+        return refusal
+
+    def _find_refusal(self, viewer_count: int, now_s: float) -> Refusal | None:
+        if self._cpu.is_host_saturated(now_s):
+            # The nodes of a host must not admit in step.
+            self._token_count = min(self._token_count, 1.0) if self._is_limited else self._generator.random()
+            self._is_limited = True
+        if (refusal := self._cpu.get_refusal(now_s)) is not None or not self._is_limited:
+            return refusal
+        if self._token_count < 1 or self._token_count < 1 + self._count_preceding_joins(viewer_count):
+            return self._cpu.describe_saturation()
+        return None
+
+    def _count_preceding_joins(self, viewer_count: int) -> int:
+        return sum(other_count > viewer_count for _, other_count in self._refusals.values())
