@@ -28,7 +28,8 @@ from relaytree.node.io.writer import BatchWriter
 from relaytree.node.timing import SUSPICION_TIMEOUT_S
 from relaytree.runtime.limits import count_available_cpus
 
-# This many polls may follow each other without a tick between them.
+# This many polls may follow each other without a tick between them. A sparse node's long tick allows no such burst,
+# because its events are too rare to ever exhaust one.
 POLL_BURST_COUNT = 4
 TIMER_RESOLUTION_S = 0.001
 # Between two polls without a pause, the event loop gets enough iterations to accept a probe and to answer it.
@@ -120,18 +121,19 @@ class Poller:
             self._handle_events(core.observe_time())
         deadline_s = core.process_events()
         if core.state.checks.is_settled and not core.state.channel_deadlines_s:
-            tick_s, self._cpu_time_s = self._ticks.tick_s, None
+            tick_s, burst_s, self._cpu_time_s = self._ticks.tick_s, POLL_BURST_COUNT * MIN_TICK_S, None
             max_tick_s = self._ticks.relay_tick_s if core.state.active_outgoing_links else self._ticks.leaf_tick_s
         else:
             tick_s = max_tick_s = self._compute_tick_s(now_s)
+            burst_s = POLL_BURST_COUNT * tick_s
         duration_s, has_unread_input = time.monotonic() - now_s, has_events and self._reader.has_unread_input
         self._reader.adjust_poll_size(duration_s)
         if has_unread_input:
-            tick_s = max_tick_s = 0.0
+            tick_s = max_tick_s = burst_s = 0.0
         self._yield_count = _YIELDED_ITERATION_COUNT if duration_s > max_tick_s else 0
         is_ticking, request_count, self._request_count = False, self._request_count, 0
         if has_events or request_count:
-            self._next_poll_time_s = max(self._next_poll_time_s, now_s - POLL_BURST_COUNT * max_tick_s) + max_tick_s
+            self._next_poll_time_s = max(self._next_poll_time_s, now_s - burst_s) + max_tick_s
             is_ticking = self._next_poll_time_s > now_s or not self._is_watching or has_unread_input
         if is_ticking == self._is_watching:
             self._set_watching(not is_ticking)

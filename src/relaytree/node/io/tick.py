@@ -11,7 +11,7 @@ MAX_TICK_S = 0.025
 # A node with only settled, sparse links has longer limits. A leaf delays a frame only once, so it gets its own whenever
 # the tick grows. A relay gets its own only while it waits for this multiple of its time on a CPU.
 MAX_LEAF_TICK_S, MAX_RELAY_TICK_S = 0.065, 0.045
-RELAY_WAIT_RATIO = 2.5
+RELAY_WAIT_RATIO = 1.5
 # A frame waits for the next poll, and then for that poll's work. The shortest tick is extended, up to the first of
 # these durations, as far as the sum stays within the second.
 EXTENDED_TICK_S = 0.006
