@@ -1,4 +1,4 @@
-"""The price of overlay links."""
+"""The price of overlay links and of leases. A leased trunk costs its reservations plus the unused rest of its lease."""
 
 from typing import Any
 
@@ -6,7 +6,7 @@ import msgspec
 import numpy as np
 from numpy.typing import NDArray
 
-from relaytree.model.plan import Table
+from relaytree.model.plan import Plan, Table
 from relaytree.model.topology import Topology
 
 # The values of LinkPricing.get_categories.
@@ -54,9 +54,65 @@ class LinkPricing:
 
     def compute_bill(self, sources: NDArray[Any], targets: NDArray[Any], rates_kbps: NDArray[Any]) -> Bill:
         costs = self.compute_costs(sources, targets, rates_kbps)
-        return create_bill(np.bincount(self.get_categories(sources, targets), costs, LOCAL + 1).astype(np.float64))
+        return create_bill(self.sum_by_category(sources, targets, costs))
+
+    def sum_by_category(self, sources: NDArray[Any], targets: NDArray[Any], costs: NDArray[Any]) -> NDArray[np.float64]:
+        return np.bincount(self.get_categories(sources, targets), costs, LOCAL + 1).astype(np.float64)
+
+    def sum_by_lease(self, links: Table, leases: Table, link_values: NDArray[Any]) -> NDArray[np.float64]:
+        site_count = len(self.site_prices_per_mbps)
+        cells = self.node_sites[links["source"]] * site_count + self.node_sites[links["target"]]
+        sums = np.bincount(cells, link_values, site_count**2).reshape(site_count, site_count)
+        return sums[leases["source_site"], leases["target_site"]].astype(np.float64)
+
+    def compute_unused_costs(self, links: Table, leases: Table) -> NDArray[np.float64]:
+        """Return [lease, category]: the cost of what `links` leave unused, in the shares of their own categories.
+
+        A lease without a reservation is `ORIGIN` if its source site has origins only.
+        """
+        costs = np.zeros((len(leases), LOCAL + 1))
+        if len(leases) == 0:
+            return costs
+        reserved_kbps = self.sum_by_lease(links, leases, links["reserved_kbps"])
+        origin_kbps = self.sum_by_lease(links, leases, links["reserved_kbps"] * self._is_origin[links["source"]])
+        has_origins_only = ~np.isin(leases["source_site"], self.node_sites[~self._is_origin])
+        origin_shares = np.where(reserved_kbps > 0, origin_kbps / reserved_kbps.clip(1), has_origins_only)
+        prices = self.site_prices_per_mbps[leases["source_site"], leases["target_site"]]
+        unused_costs = np.nan_to_num(prices, posinf=0) * (leases["leased_kbps"] - reserved_kbps).clip(0) / 1000
+        costs[:, ORIGIN], costs[:, TRUNK] = unused_costs * origin_shares, unused_costs * (1 - origin_shares)
+        return costs
 
 
-def compute_bill(topology: Topology, links: Table) -> Bill:
-    """Return the bill of a table with the fields `source`, `target` and `reserved_kbps`, such as `Plan.links`."""
-    return LinkPricing(topology).compute_bill(links["source"], links["target"], links["reserved_kbps"])
+class LeaseUse(msgspec.Struct, frozen=True):
+    source_site: str
+    target_site: str
+    leased_mbps: float  # At least `committed_mbps`.
+    committed_mbps: float
+    reserved_mbps: float
+    monthly_cost: float
+    term_end_time_s: float | None  # The Unix time before which the lease cannot fall.
+
+
+def compute_bill(topology: Topology, links: Table, leases: Table | None = None) -> Bill:
+    """Return the bill of `Plan.links`, and of what they leave unused of `Plan.leases`."""
+    pricing, sources, targets = LinkPricing(topology), links["source"], links["target"]
+    costs = pricing.sum_by_category(sources, targets, pricing.compute_costs(sources, targets, links["reserved_kbps"]))
+    return create_bill(costs if leases is None else costs + pricing.compute_unused_costs(links, leases).sum(axis=0))
+
+
+def compute_plan_bill(plan: Plan) -> Bill:
+    return compute_bill(plan.topology, plan.links, plan.leases)
+
+
+def list_leases(plan: Plan) -> list[LeaseUse]:
+    """Return the leases in descending order of cost."""
+    if len(plan.leases) == 0:
+        return []
+    topology, trunks, leases = plan.topology, {trunk.sites: trunk for trunk in plan.topology.trunks}, []
+    rates_kbps = LinkPricing(topology).sum_by_lease(plan.links, plan.leases, plan.links["reserved_kbps"]).tolist()
+    for (source, target, leased_kbps, end_time_s), reserved_kbps in zip(plan.leases.tolist(), rates_kbps, strict=True):
+        trunk, names = trunks[source, target], (topology.sites[source].name, topology.sites[target].name)
+        rates_mbps = leased_kbps / 1000, trunk.committed_mbps, reserved_kbps / 1000
+        cost = trunk.price_per_mbps * max(leased_kbps, reserved_kbps) / 1000
+        leases.append(LeaseUse(*names, *rates_mbps, cost, end_time_s or None))
+    return sorted(leases, key=lambda lease: -lease.monthly_cost)

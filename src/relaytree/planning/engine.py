@@ -372,6 +372,7 @@ class PlanningEngine:
         planner.editor.now_s = now_s = float(now_s)
         if self._follower is not None:
             self._close_evacuated_resources()
+            planner.leases.restore_table(self.plan.leases)
             self._follower.finish_following()
             self._follower = None
         planner.slow_links.start_timers(now_s)
@@ -745,8 +746,10 @@ class PlanningEngine:
         temporary_kbps = self._temporary_rates.grant_limits(network, editor.now_s)
         early_kbps = self._failover.add_early_links(network)
         resume_kbps = compute_resume_rates_kbps(network, planner.disconnected_pairs, editor.now_s)
+        planner.leases.set_time(editor.now_s, editor.now_s + self._unix_time_offset_s)
         links, components_kbps, self._is_raise_waiting = issue_reservations(
             network,
+            planner.leases,
             epoch,
             is_renewing,
             temporary_kbps,
@@ -785,6 +788,7 @@ class PlanningEngine:
             planner.encode_state(),
             self._failover.assignments,
             planner.demand.viewer_edges.tables,
+            planner.leases.create_table(),
         )
         if not is_full and Cause.REQUEST not in causes and _is_same_content(plan, old_plan):
             return None
@@ -825,6 +829,7 @@ def _is_same_content(plan: Plan, other: Plan) -> bool:
         and plan.viewer_edges is other.viewer_edges
         and np.array_equal(plan.links.view(np.uint64), other.links.view(np.uint64))
         and plan.refusals.tobytes() == other.refusals.tobytes()
+        and plan.leases.tobytes() == other.leases.tobytes()
         and (plan.routes is other.routes or np.array_equal(plan.routes, other.routes))
         and all(map(np.array_equal, plan.local_trees, other.local_trees))
     )

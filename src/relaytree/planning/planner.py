@@ -18,6 +18,7 @@ from relaytree.planning.availability.lost_origins import LostOrigins
 from relaytree.planning.availability.site_graph import SiteGraph
 from relaytree.planning.availability.slow_links import SlowLinks
 from relaytree.planning.capacity.event_capacity import EventCapacity
+from relaytree.planning.capacity.leases import Leases
 from relaytree.planning.capacity.link_floors import LinkFloors
 from relaytree.planning.capacity.reservations import find_short_links, restore_reservations
 from relaytree.planning.demand.demand import Demand
@@ -74,6 +75,7 @@ class Planner:
         self._settings, self._rng = settings, np.random.default_rng(_SHUFFLE_SEED)
         descriptors = select_measured_descriptors(saved_plan, topology)
         self.network = Network(topology, descriptors, settings.has_data_tls)
+        self.leases = Leases(self.network, saved_plan.leases)
         self.demand = Demand(self.network)
         self.graph = SiteGraph(self.network, settings)
         set_standby_queue_delay(self.network, self.graph.fastest_ms)
@@ -353,11 +355,8 @@ class Planner:
             yield from self._bypasses.iterate_spare(branches, lacks_backup, step_count)
         if is_short.any():
             yield from self._iterate_protection(branches, is_short, step_count)
-        links = self.network.links
-        spare_kbps = np.bincount(
-            links["hop"], self.network.state.headrooms["protection_kbps"][: len(links)], len(self.network.state.hops)
-        )
-        self.graph.trunk_spare_kbps = spare_kbps[: len(self.network.trunks)].astype(np.float64)
+        spare_kbps = self.network.state.headrooms["protection_kbps"][: self.network.link_count]
+        self.graph.trunk_spare_kbps = self.network.sum_by_trunk(spare_kbps)
         arrivals = self.demand.forecast_arrivals(self._settings.join_horizon_s, self.editor.now_s)
         if self._settings.join_horizon_s:
             add_distant_arrivals(self.network, self.graph, arrivals)

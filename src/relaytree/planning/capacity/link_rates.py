@@ -238,15 +238,21 @@ def _apply_shares(request: Indexes, shares: Floats, rate_kbps: int) -> int:
 
 
 @entry_kernel
-def divide_limits(requests: Indexes, capacities_kbps: Floats, min_channel_kbps: float, sums: Floats) -> None:
-    """Lower the classes of `requests` to the capacities. `sums` is three rows of zeros by resource."""
+def divide_limits(
+    requests: Indexes, capacities_kbps: Floats, leased_kbps: Floats, min_channel_kbps: float, sums: Floats
+) -> None:
+    """Lower the classes of `requests` to the capacities, and the optional ones to `leased_kbps`.
+
+    `sums` is three rows of zeros by resource.
+    """
     granted_kbps, requested_kbps, shares = sums[0], sums[1], sums[2]
     for request in requests:
         _add_rate(request, granted_kbps, request[_ADMITTED])
         _add_rate(request, requested_kbps, request[SERVED])
     for rate_class, utilization in enumerate(_MAX_UTILIZATIONS):
         next_class = rate_class + 1
-        _compute_shares(capacities_kbps, utilization, granted_kbps, requested_kbps, shares)
+        max_kbps = capacities_kbps if rate_class < RETAINED else leased_kbps
+        _compute_shares(max_kbps, utilization, granted_kbps, requested_kbps, shares)
         for request in requests:
             rate_kbps = _apply_shares(request, shares, request[rate_class])
             is_partial = rate_kbps < request[rate_class] and rate_kbps < min_channel_kbps
@@ -260,6 +266,12 @@ def divide_limits(requests: Indexes, capacities_kbps: Floats, min_channel_kbps: 
                 missing_kbps = request[_LEVELS + next_class] - _sum_limit_kbps(request, next_class)
                 request[next_class] = max(request[next_class], missing_kbps)
                 _add_rate(request, requested_kbps, request[next_class])
+
+
+def sum_promised_kbps(requests: Indexes) -> NDArray[np.int64]:
+    """Return each link's reservation without the optional classes."""
+    limits_kbps = requests[:, _REQUIRED] + requests[:, :RETAINED].sum(axis=1, dtype=np.int64)
+    return np.asarray(np.maximum(limits_kbps, requests[:, _ADMITTED]))
 
 
 @inline_kernel

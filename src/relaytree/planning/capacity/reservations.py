@@ -16,6 +16,7 @@ from numpy.typing import NDArray
 from relaytree.model.plan import LINK_DTYPE, Table, compute_pair_keys
 from relaytree.model.plan_delta import select_rows
 from relaytree.model.sizing import BURST_DURATION_S, BURST_SIZE_BYTES
+from relaytree.planning.capacity.leases import Leases
 from relaytree.planning.capacity.link_rates import (
     COLUMN_COUNT,
     MIN_FULL_UTILIZATION,
@@ -26,6 +27,7 @@ from relaytree.planning.capacity.link_rates import (
     divide_raises,
     request_rates,
     select_full_links,
+    sum_promised_kbps,
     write_rates,
     write_sort_keys,
 )
@@ -48,6 +50,8 @@ from relaytree.planning.tables.state import (
 _MIN_LINKS_PER_THREAD = 50_000
 # This long after its verdict, a paused node has stalled for so long that it closes its incoming links when it resumes.
 _ABANDONED_LINK_DELAY_S = 0.5
+# A raise that a larger lease would allow does not wait for a release that is older than this many epochs.
+_MAX_RELEASE_EPOCH_COUNT = 8
 
 ReportedRates = dict[int, dict[int, int]]  # In kbit/s, by source and then by target.
 
@@ -258,8 +262,22 @@ def _copy_rows(table: Indexes, rows: Positions, selection: Indexes, is_scatter: 
             target[column] = source[column]
 
 
-def _grant_requests(network: Network, inputs: RateInputs, all_rows: Positions) -> Indexes:
-    """Return each link's row of requests, within the capacities."""
+def _limit_to_leases(network: Network, leases: Leases, epoch: int, rows: Positions, requests: Indexes) -> Floats:
+    """Return the most that each trunk may reserve. `requests` has the granted classes of the links `rows`."""
+    state, links, ledger = network.state, network.links, network.state.ledger[: network.link_count]
+    is_lost = state.nodes["rank"] == UNUSABLE
+    is_overdue = is_lost[links["source"]] | is_lost[links["target"]] | ~state.hops["is_usable"][links["hop"]]
+    is_overdue |= ledger["lowered_epoch"] < epoch - _MAX_RELEASE_EPOCH_COUNT
+    is_overdue &= ledger["reserved_kbps"] > ledger["limit_kbps"]
+    promised_kbps = np.where(
+        is_overdue, ledger["reserved_kbps"], ledger["excess_kbps"].clip(0, ledger["reserved_kbps"])
+    )
+    promised_kbps[rows] = np.maximum(promised_kbps[rows], sum_promised_kbps(requests))
+    return leases.limit_reservations(network.sum_by_trunk(promised_kbps), network.sum_by_trunk(ledger["reserved_kbps"]))
+
+
+def _grant_requests(network: Network, leases: Leases, epoch: int, inputs: RateInputs, all_rows: Positions) -> Indexes:
+    """Return each link's row of requests, within the capacities and the leases."""
     state, requests = network.state, np.empty((len(all_rows), COLUMN_COUNT), np.int32)
     capacities_kbps = np.append(state.nodes["egress_kbps"], state.hops["capacity_kbps"])
 
@@ -268,20 +286,32 @@ def _grant_requests(network: Network, inputs: RateInputs, all_rows: Positions) -
         return sums_kbps
 
     is_full = sum(map_blocks(request_block, all_rows, _MIN_LINKS_PER_THREAD)) > MIN_FULL_UTILIZATION * capacities_kbps
+    trunks = slice(len(state.nodes), len(state.nodes) + len(network.trunks))
+    is_full[trunks] |= network.tariffs.has_sizes
     select_full_links(requests, is_full, is_selected := np.empty(len(requests), np.bool_))
     rows, rates_kbps = np.flatnonzero(is_selected), state.channels["rate_kbps"]
     min_channel_kbps = rates_kbps.min(initial=np.inf, where=rates_kbps > 0)
     full_requests = np.empty((len(rows), COLUMN_COUNT), np.int32)
     map_blocks(partial(_copy_rows, requests, rows, full_requests, False), all_rows[: len(rows)], _MIN_LINKS_PER_THREAD)
     capacities_kbps[~is_full] = np.inf
-    divide_limits(full_requests, capacities_kbps, float(min_channel_kbps), np.zeros((3, len(is_full))))
-    divide_raises(full_requests, state.ledger["reserved_kbps"][rows], capacities_kbps, np.zeros((3, len(is_full))))
+    leased_kbps = capacities_kbps.copy()
+
+    def divide_rows(table: Indexes) -> Indexes:
+        divide_limits(table, capacities_kbps, leased_kbps, float(min_channel_kbps), np.zeros((3, len(is_full))))
+        return table
+
+    if network.tariffs.has_leases:
+        max_kbps = _limit_to_leases(network, leases, epoch, rows, divide_rows(full_requests.copy()))
+        leased_kbps[trunks] = np.minimum(leased_kbps[trunks], max_kbps)
+    divide_rows(full_requests)
+    divide_raises(full_requests, state.ledger["reserved_kbps"][rows], leased_kbps, np.zeros((3, len(is_full))))
     map_blocks(partial(_copy_rows, requests, rows, full_requests, True), all_rows[: len(rows)], _MIN_LINKS_PER_THREAD)
     return requests
 
 
 def issue_reservations(
     network: Network,
+    leases: Leases,
     epoch: int,
     is_renewing: bool,
     replay_kbps: ReportedRates,
@@ -297,7 +327,7 @@ def issue_reservations(
     """
     inputs = _create_rate_inputs(network, is_renewing, replay_kbps, resume_kbps, early_kbps, floor_kbps)
     all_rows = np.arange(network.link_count)
-    requests = _grant_requests(network, inputs, all_rows)
+    requests = _grant_requests(network, leases, epoch, inputs, all_rows)
     keys, positions = np.empty_like(all_rows), np.empty_like(all_rows)
     map_blocks(lambda rows: write_sort_keys(inputs.links, rows, requests, keys), all_rows, _MIN_LINKS_PER_THREAD)
     # One sort of (key, row) words is several times faster than an argsort of the keys.
@@ -313,4 +343,6 @@ def issue_reservations(
         return write_rates(inputs, rows, requests, epoch, positions, table, components_kbps)
 
     is_waiting = any(map_blocks(write_block, all_rows, _MIN_LINKS_PER_THREAD))
+    if network.tariffs.has_leases:
+        leases.record_reservations(network.sum_by_trunk(network.state.ledger["reserved_kbps"][: network.link_count]))
     return table, components_kbps, is_waiting

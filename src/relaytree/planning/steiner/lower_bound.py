@@ -93,8 +93,12 @@ class LowerBound:
     Sites that a channel's origin cannot reach are left out.
     """
 
-    def __init__(self, topology: Topology) -> None:
+    def __init__(self, topology: Topology, trunk_prices: Floats | None = None) -> None:
         site_count, pricing = len(topology.sites), LinkPricing(topology)
+        if trunk_prices is not None:
+            pricing.site_prices_per_mbps[tuple(zip(*(trunk.sites for trunk in topology.trunks), strict=True))] = (
+                trunk_prices
+            )
         has_edge = np.zeros(site_count, np.bool_)
         has_edge[[node.site for node in topology.nodes if node.role == "edge" and not node.is_removed]] = True
         # Only an edge can receive a channel. A further edge of a site may also use a trunk, if that is cheaper.
@@ -104,14 +108,14 @@ class LowerBound:
         prices = pricing.site_prices_per_mbps[sources, targets]
         self._graph = create_graph(site_count, sources, targets, prices, np.zeros(len(prices)))
         self._roots = pricing.node_sites[[channel.origin for channel in topology.channels]]
-        self._is_reachable = np.isfinite(shortest_path(is_arc, unweighted=True))[self._roots]
+        self.is_reachable = np.isfinite(shortest_path(is_arc, unweighted=True))[self._roots]
         self._rates_mbps = np.array([channel.bitrate_kbps / 1000 for channel in topology.channels])
         self._is_terminal = np.zeros((len(topology.channels), site_count), np.bool_)
         self._tree_bounds = np.zeros(len(topology.channels))
 
     def compute_bound(self, watching_edge_counts: NDArray[Any]) -> float:
         """Return the bound for the matrix [channel, site] of the numbers of edges with viewers."""
-        is_terminal = (watching_edge_counts > 0) & self._is_reachable
+        is_terminal = (watching_edge_counts > 0) & self.is_reachable
         changed = np.flatnonzero((is_terminal != self._is_terminal).any(axis=1))
         self._tree_bounds[changed] = compute_tree_bounds(self._graph, self._roots[changed], is_terminal[changed])
         self._is_terminal = is_terminal

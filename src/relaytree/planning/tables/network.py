@@ -31,6 +31,7 @@ from relaytree.planning.tables.state import (
     Records,
     State,
 )
+from relaytree.planning.tariffs import Tariffs
 
 _ORIGIN_COPY_UTILIZATION = 0.7
 _INITIAL_LINKS_PER_NODE = 160  # Unused rows take no physical memory, but growing the tables delays an epoch.
@@ -92,6 +93,8 @@ class Network:
         hops = _create_hops(topology)
         # By node and then by hop: what the floors of correlated channels add to its links, whether that fits or not.
         self.floor_kbps, self.are_floors_held = np.zeros(node_count + len(hops)), True
+        # By trunk: the lease within which it reserves; see `capacity.leases`.
+        self.tariffs, self.lease_targets_kbps = Tariffs(topology.trunks), np.zeros(len(topology.trunks))
         hop_indexes = np.full((site_count, site_count), len(hops) - 1, np.int32)
         hop_indexes[hops["source_site"][:-1], hops["target_site"][:-1]] = np.arange(len(hops) - 1)
         edges = np.flatnonzero(nodes["is_edge"]).astype(np.int32)
@@ -331,6 +334,10 @@ class Network:
         """Return `Link.typical_delay_ms` of these rows of the link table."""
         queue_delays_ms = links["queue_delay_ms"].clip(max=TYPICAL_QUEUE_DELAY_MS)
         return np.asarray(compute_hop_delay_ms(self.state.nodes, self.state.hops, links, queue_delays_ms))
+
+    def sum_by_trunk(self, link_values: NDArray[Any]) -> NDArray[np.float64]:
+        sums = np.bincount(self.links["hop"], link_values, len(self.state.hops))
+        return sums[: len(self.topology.trunks)].astype(np.float64)
 
     def sum_by_site(self, node_values: NDArray[Any]) -> NDArray[np.float64]:
         return np.bincount(self.state.nodes["site"], node_values, len(self.topology.sites)).astype(np.float64)
