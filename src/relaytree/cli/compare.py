@@ -23,7 +23,6 @@ from relaytree.cli.video_options import (
     VideoOption,
     create_video_settings,
 )
-from relaytree.planning.result import RESERVATION_COMPONENTS
 from relaytree.planning.settings import DEDICATED_HOST_HOP_MARGIN_MS, PlannerSettings, Protection
 from relaytree.testbed.bill_model.baselines import list_policy_names
 from relaytree.testbed.bill_model.billing import PEAK_WINDOW_S, TRUNK_STEP_MBPS
@@ -86,7 +85,7 @@ def _print_tables(comparison: Comparison) -> None:
     totals = _create_table(
         "settings", "bill", "/ bound", f"at {PEAK_WINDOW_S:.0f} s maximum", "refused", "unprotected", "late"
     )
-    splits = _create_table("origin", "trunk", "local", *RESERVATION_COMPONENTS)
+    splits = _create_table("origin", "trunk", "local", *product.bill_components)
     orders = _create_table("trunks", f"bill in {TRUNK_STEP_MBPS:,} Mbit/s steps", "reservation changes per minute")
     for policy in comparison.policies:
         report, bill = policy.simulation, policy.simulation.bill

@@ -17,6 +17,7 @@ from relaytree.cli.video_options import (
     VideoOption,
     create_video_settings,
 )
+from relaytree.planning.bill import format_leases
 from relaytree.planning.settings import DEDICATED_HOST_HOP_MARGIN_MS, PlannerSettings, Protection
 from relaytree.testbed.bill_model.snapshot import create_plan_report
 from relaytree.testbed.builtin_scenarios import load_scenario
@@ -47,7 +48,11 @@ def command(
     statistics = report.statistics
     reason_counts = Counter(reason for channel in report.channels.values() for reason in channel.refused.values())
     reasons = "".join(f", {count:,} for {reason}" for reason, count in sorted(reason_counts.items()))
-    print(format_bill(report.bill, report.lower_bound))
+    if report.leases is None or report.lease_lower_bound is None:
+        print(format_bill(report.bill, report.lower_bound))
+    else:
+        print(format_bill(report.bill, report.lease_lower_bound, "lease lower bound"))
+        print(format_leases(report.leases))
     print(f"{statistics.pair_count:,} (channel, edge) pairs; {statistics.refused_pair_count:,} refused{reasons}")
     print(f"{statistics.unprotected_pair_count:,} pairs without failure protection")
     print(f"{len(report.links):,} links, planned in {report.planning_time_s:.2f} s")

@@ -28,6 +28,7 @@ from relaytree.cli.video_options import (
     create_video_settings,
 )
 from relaytree.model.errors import OperationError
+from relaytree.planning.bill import format_leases
 from relaytree.planning.engine import PlanningEngine, compile_kernels
 from relaytree.planning.settings import DEDICATED_HOST_HOP_MARGIN_MS, PlannerSettings, Protection
 from relaytree.testbed.bill_model.billing import PEAK_WINDOW_S, TRUNK_STEP_MBPS
@@ -109,7 +110,10 @@ def _print_summary(report: SimulationReport) -> None:
     print(format_bill(report.bill, report.reference_bound, report.bound_name))
     print(", ".join(f"{name} {cost:,.2f}" for name, cost in report.bill_components.items()))
     print(f"with each link at its {PEAK_WINDOW_S:.0f} s maximum: {report.peak_bill:,.2f}")
-    print(f"with {report.trunk_count:,} trunks in steps of {TRUNK_STEP_MBPS:,} Mbit/s: {report.stepped_bill:,.2f}")
+    if report.lease_lower_bound is None:
+        print(f"with {report.trunk_count:,} trunks in steps of {TRUNK_STEP_MBPS:,} Mbit/s: {report.stepped_bill:,.2f}")
+    else:
+        print(f"{report.lease_change_count:,} lease changes; at the end, {format_leases(report.leases)}")
     print(
         f"{report.request_count:,} requests; {report.refusal_count:,} refused; {report.blocked_join_count:,} were "
         f"blocked at first, for up to {report.max_join_wait_s:.2f} s"

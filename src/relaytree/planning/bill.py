@@ -116,3 +116,9 @@ def list_leases(plan: Plan) -> list[LeaseUse]:
         cost = trunk.price_per_mbps * max(leased_kbps, reserved_kbps) / 1000
         leases.append(LeaseUse(*names, *rates_mbps, cost, end_time_s or None))
     return sorted(leases, key=lambda lease: -lease.monthly_cost)
+
+
+def format_leases(leases: list[LeaseUse]) -> str:
+    leased_mbps = sum(lease.leased_mbps for lease in leases)
+    used_mbps = sum(min(lease.reserved_mbps, lease.leased_mbps) for lease in leases)
+    return f"{len(leases):,} trunks lease {leased_mbps:,.0f} Mbit/s, of which {used_mbps:,.0f} are reserved"

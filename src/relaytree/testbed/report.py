@@ -11,6 +11,7 @@ from numpy.typing import NDArray
 
 from relaytree.model.errors import InputError
 from relaytree.model.json_files import write_json_file
+from relaytree.model.plan import LEASE_DTYPE, LINK_DTYPE
 from relaytree.model.scenario import Scenario
 from relaytree.planning.bill import Bill, LinkPricing, create_bill
 from relaytree.planning.steiner.lower_bound import compute_average_lower_bound
@@ -158,7 +159,8 @@ def _integrate_costs(observations: Observations, save_times_s: NDArray[Any], tim
     """Return [time, bill category]: the integral of the latest saved epoch's bill up to each of `times_s`."""
     pricing = LinkPricing(observations.topology)
     link_kbps: Counter[tuple[int, int]] = Counter()
-    cost_changes = np.zeros((len(save_times_s), 3))
+    cost_changes, unused_costs = np.zeros((2, len(save_times_s), 3))
+    sites, leases = {site.name: index for index, site in enumerate(observations.topology.sites)}, []
     for index, epoch in enumerate(observations.epochs.saved_epochs):
         changes = epoch.changed_links_kbps
         sources, targets = np.array(list(changes), np.intp).reshape(-1, 2).T
@@ -166,6 +168,13 @@ def _integrate_costs(observations: Observations, save_times_s: NDArray[Any], tim
         link_kbps.update(increases_kbps)
         bill = pricing.compute_bill(sources, targets, np.array(list(increases_kbps.values())))
         cost_changes[index] = bill.origin, bill.trunk, bill.local
+        if epoch.event.leases is not None:
+            rows = (row for row in epoch.event.leases if row[0] in sites and row[1] in sites)
+            leases = [(sites[source], sites[target], leased_kbps, 0) for source, target, leased_kbps in rows]
+        if leases:
+            links = np.array([(*link, rate_kbps, 0, 0, 0, 0) for link, rate_kbps in link_kbps.items()], LINK_DTYPE)
+            unused_costs[index] = pricing.compute_unused_costs(links, np.array(leases, LEASE_DTYPE)).sum(axis=0)
+    cost_changes += np.diff(unused_costs, axis=0, prepend=0)
     integrals: NDArray[Any] = np.maximum(times_s[:, None] - save_times_s, 0) @ cost_changes
     return integrals
 

@@ -11,12 +11,12 @@ import numpy as np
 from relaytree.controller.admin.ledger import INTERVAL_S, Ledger, Month
 from relaytree.model.csv_table import escape_cell
 from relaytree.model.errors import InputError
-from relaytree.model.plan import Plan, compute_pair_keys
+from relaytree.model.plan import Plan, compute_pair_keys, compute_table_keys
 from relaytree.model.plan_delta import select_rows
 from relaytree.model.topology import Topology
 from relaytree.planning.bill import LOCAL, ORIGIN, TRUNK, LinkPricing
 
-# The row of the links that carry no channel: failure protection and join headroom. No channel can have this name.
+# The row of the links that carry no channel, and of the unused parts of leases. No channel can have this name.
 STANDBY_ROW_NAME = ""
 _CATEGORY_NAMES = {ORIGIN: "origin", TRUNK: "trunk", LOCAL: "local"}
 _DECIMAL_COUNT = 6
@@ -59,7 +59,7 @@ def create_bill_report(ledger: Ledger, plan: Plan, query: BillQuery) -> BillRepo
     if query.by == "link":
         columns, rows = ("source", "target", "category", "reserved_mbps", "cost"), _list_links(plan.topology, month)
     elif query.by == "trunk":
-        columns = ("source_site", "target_site", "reserved_mbps", "cost", "peak_mbps")
+        columns = ("source_site", "target_site", "reserved_mbps", "cost", "peak_mbps", "leased_mbps")
         rows = _list_trunks(plan.topology, month)
     elif query.by == "channel":
         columns, rows = ("channel", "cost"), _list_channels(plan.topology, month)
@@ -67,7 +67,7 @@ def create_bill_report(ledger: Ledger, plan: Plan, query: BillQuery) -> BillRepo
         columns = ("start_time", "duration_s", "first_epoch", "last_epoch", "origin", "trunk", "local", "cost")
         columns += ("estimated_duration_s",)
         rows = _list_intervals(ledger, month_name, query.interval_s)
-    total = float(month.links["cost_s"].sum()) / (month.duration_s or 1)
+    total = month.sum_costs_s() / (month.duration_s or 1)
     records = [dict(zip(columns, map(_round_number, row), strict=True)) for row in rows]
     duration_s, estimated_duration_s = _round_number(month.duration_s), _round_number(month.estimated_duration_s)
     return BillReport(plan.epoch, month_name, duration_s, _round_number(total), columns, records, estimated_duration_s)
@@ -83,8 +83,13 @@ def encode_bill_report(report: BillReport, query: BillQuery) -> bytes:
 
 
 def _list_links(topology: Topology, month: Month) -> Rows:
+    """The last rows have the sites of each lease, and the cost of the part that no link reserved."""
     nodes, links, duration_s = topology.nodes, month.links, month.duration_s
     categories = LinkPricing(topology).get_categories(links["source"], links["target"]).tolist()
+    lease_rows = [
+        (topology.sites[source].name, topology.sites[target].name, "unused_lease", 0.0, cost_s / duration_s)
+        for source, target, _, cost_s in month.leases.tolist()
+    ]
     return [
         (
             nodes[source].name,
@@ -94,27 +99,31 @@ def _list_links(topology: Topology, month: Month) -> Rows:
             cost_s / duration_s,
         )
         for (source, target, kbps_s, cost_s), category in zip(links.tolist(), categories, strict=True)
-    ]
+    ] + lease_rows
 
 
 def _list_trunks(topology: Topology, month: Month) -> Rows:
     """A row whose two sites are equal holds that site's local links, so the rows add up to the total."""
-    links, site_count, node_sites = month.links, len(topology.sites), LinkPricing(topology).node_sites
-    pairs, rows = np.unique(node_sites[links["source"]] * site_count + node_sites[links["target"]], return_inverse=True)
-    rates_mbps = np.bincount(rows, links["kbps_s"] / 1000 / month.duration_s).tolist()
-    costs = np.bincount(rows, links["cost_s"] / month.duration_s).tolist()
-    peaks, _ = select_rows(month.trunk_peaks, compute_pair_keys(*np.divmod(pairs, site_count)))
+    links, leases, node_sites = month.links, month.leases, LinkPricing(topology).node_sites
+    link_keys = compute_pair_keys(node_sites[links["source"]], node_sites[links["target"]])
+    keys, rows = np.unique(np.append(link_keys, compute_table_keys(leases)), return_inverse=True)
+    rates_mbps = np.bincount(rows[: len(links)], links["kbps_s"] / 1000 / month.duration_s, len(keys)).tolist()
+    costs = np.bincount(rows, np.append(links["cost_s"], leases["cost_s"]) / month.duration_s).tolist()
+    leased_rates_mbps = (select_rows(leases, keys)[0]["kbps_s"] / 1000 / month.duration_s).tolist()
+    names, peaks = [site.name for site in topology.sites], select_rows(month.trunk_peaks, keys)[0].tolist()
     # The first release recorded no peaks.
     return [
-        (topology.sites[source].name, topology.sites[target].name, rate_mbps, cost, peak_kbps / 1000 or None)
-        for (source, target, peak_kbps), rate_mbps, cost in zip(peaks.tolist(), rates_mbps, costs, strict=True)
+        (names[source], names[target], rate_mbps, cost, peak_kbps / 1000 or None, leased_mbps or None)
+        for (source, target, peak_kbps), rate_mbps, cost, leased_mbps in zip(
+            peaks, rates_mbps, costs, leased_rates_mbps, strict=True
+        )
     ]
 
 
 def _list_channels(topology: Topology, month: Month) -> Rows:
     costs_s = month.channel_costs_s.tolist()
     rows = [(channel.name, cost_s) for channel, cost_s in zip(topology.channels, costs_s, strict=False)]
-    rows.append((STANDBY_ROW_NAME, max(0.0, float(month.links["cost_s"].sum()) - sum(costs_s))))
+    rows.append((STANDBY_ROW_NAME, max(0.0, month.sum_costs_s() - sum(costs_s))))
     return [(name, cost_s / (month.duration_s or 1)) for name, cost_s in rows]
 
 

@@ -21,7 +21,7 @@ from relaytree.model.plan_delta import select_rows
 from relaytree.model.refusal import Refusal, describe_refusal
 from relaytree.model.reports import NodeReport
 from relaytree.model.topology import Topology
-from relaytree.planning.bill import Bill, compute_bill
+from relaytree.planning.bill import Bill, compute_bill, compute_plan_bill
 from relaytree.planning.result import PlanResult
 from relaytree.planning.settings import PlannerSettings
 from relaytree.planning.topology_transition import compute_target_topology
@@ -255,7 +255,8 @@ def _estimate_in_worker(
     cluster.apply_change(change)
     outcome = cluster.run_until_settled(_FULL_PLAN_COUNT)
     settled_plan, unchanged_outcomes = cluster.engine.plan, []
-    if _is_at_least_as_capable(old_topology, settled_plan.topology):
+    has_leases = any(trunk.is_leased for trunk in old_topology.trunks)  # Those would differ for the same routes.
+    if not has_leases and _is_at_least_as_capable(old_topology, settled_plan.topology):
         bill = compute_bill(old_topology, settled_plan.links)
         unchanged_outcomes.append(msgspec.structs.replace(outcome, bill=bill))
     if change != Change():
@@ -303,7 +304,7 @@ def _is_at_least_as_capable(topology: Topology, other: Topology) -> bool:
 
 
 def _describe_outcome(result: PlanResult) -> Outcome:
-    bill = compute_bill(result.plan.topology, result.plan.links)
+    bill = compute_plan_bill(result.plan)
     return Outcome(bill, len(result.plan.refusals), int(result.statistics.unprotected_pair_count))
 
 

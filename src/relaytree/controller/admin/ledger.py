@@ -25,6 +25,8 @@ MAX_MONTH_COUNT = 3
 MAX_STORED_MONTH_COUNT = 24  # With those that only a wrong wall clock has charged.
 
 LINK_USAGE_DTYPE = np.dtype([("source", "<u2"), ("target", "<u2"), ("kbps_s", "<f8"), ("cost_s", "<f8")])
+# `source` and `target` are sites. The cost is that of the part of the lease that no link reserves.
+LEASE_RATE_DTYPE = np.dtype([("source", "<u2"), ("target", "<u2"), ("leased_kbps", "<f8"), ("unused_cost", "<f8")])
 TRUNK_PEAK_DTYPE = np.dtype([("source_site", "<u2"), ("target_site", "<u2"), ("peak_kbps", "<f8")])
 _COST_FIELDS = [("duration_s", "<f8"), ("costs_s", "<f8", LOCAL + 1)]  # The costs are by planning.bill's categories.
 INTERVAL_DTYPE = np.dtype(
@@ -42,6 +44,7 @@ class Rates(NamedTuple):
     link_costs: bytes  # float64 by row of `links`.
     category_costs: list[float]
     channel_shares: bytes  # `Ledger.channel_shares`.
+    leases: bytes = b""  # LEASE_RATE_DTYPE.
 
 
 class Charge(NamedTuple):
@@ -66,6 +69,10 @@ class Month:
     channel_costs_s: NDArray[np.float64] = field(default_factory=lambda: np.empty(0))
     trunk_peaks: Table = field(default_factory=lambda: np.empty(0, TRUNK_PEAK_DTYPE))
     estimated_duration_s: float = 0.0
+    leases: Table = field(default_factory=lambda: np.empty(0, LINK_USAGE_DTYPE))  # The integrals of `Rates.leases`.
+
+    def sum_costs_s(self) -> float:
+        return float(self.links["cost_s"].sum() + self.leases["cost_s"].sum())
 
 
 class _EncodedLedger(msgspec.Struct, frozen=True, array_like=True):
@@ -77,6 +84,7 @@ class _EncodedLedger(msgspec.Struct, frozen=True, array_like=True):
     version: int = 1
     estimated_durations_s: dict[str, float] = {}  # By month.
     corrected_epoch: int = 0
+    leases: dict[str, bytes] = {}  # By month.
 
 
 class Ledger:
@@ -104,13 +112,16 @@ class Ledger:
             self._pricing = plan.topology, LinkPricing(plan.topology)
         sources, targets, pricing = plan.links["source"], plan.links["target"], self._pricing[1]
         costs = pricing.compute_costs(sources, targets, plan.links["reserved_kbps"])
-        category_costs = np.bincount(pricing.get_categories(sources, targets), costs, LOCAL + 1).tolist()
+        unused_costs = pricing.compute_unused_costs(plan.links, plan.leases)
+        leases = plan.leases.astype(LEASE_RATE_DTYPE)
+        leases["unused_cost"] = unused_costs.sum(axis=1)
         rates = Rates(
             plan.epoch,
             plan.links.tobytes(),
             costs.astype(np.float64).tobytes(),
-            category_costs,
+            (pricing.sum_by_category(sources, targets, costs) + unused_costs.sum(axis=0)).tolist(),
             self.channel_shares.tobytes(),
+            leases.tobytes(),
         )
         charge = Charge(self.time_s, max(time_s, self.time_s), rates, is_estimated or elapsed_s is None)
         for name, _ in _split_by_month(charge):
@@ -148,6 +159,7 @@ class Ledger:
             _VERSION,
             durations_s,
             self.corrected_epoch,
+            {name: month.leases.tobytes() for name, month in self.months.items()},
         )
         return msgspec.msgpack.encode(encoded)
 
@@ -168,6 +180,8 @@ class Ledger:
             ledger.months[name].trunk_peaks = np.frombuffer(peaks, TRUNK_PEAK_DTYPE).copy()
         for name, duration_s in encoded.estimated_durations_s.items():
             ledger.months[name].estimated_duration_s = duration_s
+        for name, leases in encoded.leases.items():
+            ledger.months[name].leases = np.frombuffer(leases, LINK_USAGE_DTYPE).copy()
         return ledger
 
     def _is_expired(self, name: str) -> bool:
@@ -225,6 +239,10 @@ def _charge_month(month: Month, duration_s: float, charge: Charge) -> None:
     month.links["kbps_s"][positions] += links["reserved_kbps"] * float(duration_s)
     month.links["cost_s"][positions] += costs * duration_s
     month.channel_costs_s[: len(channel_shares)] += channel_shares * (costs.sum() * duration_s)
+    leases = np.frombuffer(charge.rates.leases, LEASE_RATE_DTYPE)
+    month.leases, positions = _insert_missing_rows(month.leases, compute_table_keys(leases))
+    month.leases["kbps_s"][positions] += leases["leased_kbps"] * duration_s
+    month.leases["cost_s"][positions] += leases["unused_cost"] * duration_s
 
 
 def _update_trunk_peaks(month: Month, plan: Plan, node_sites: NDArray[np.intp]) -> None:

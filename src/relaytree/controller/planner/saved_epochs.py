@@ -9,7 +9,7 @@ import numpy as np
 
 from relaytree.model.lost_epochs import EpochSkip
 from relaytree.model.plan import Plan
-from relaytree.model.plan_delta import PlanDelta, apply_delta, compute_snapshot, decode_delta, encode_delta
+from relaytree.model.plan_delta import PlanDelta, TableDelta, apply_delta, compute_snapshot, decode_delta, encode_delta
 from relaytree.planning.result import PlanStatistics
 from relaytree.runtime.logs import EventLog
 
@@ -94,6 +94,7 @@ class SavedEpochs:
                 lost_nodes=sorted(plan.topology.nodes[node].name for node in plan.lost_nodes),
                 lost_trunks=sorted([plan.topology.sites[site].name for site in trunk] for trunk in plan.lost_trunks),
                 links=_describe_links(plan, delta),
+                leases=_describe_leases(plan) if delta.is_snapshot or delta.leases != TableDelta() else None,
             )
         return plan, statistics, skip
 
@@ -112,3 +113,10 @@ def _describe_links(plan: Plan, delta: PlanDelta) -> list[tuple[str, str, int]]:
     rows = np.frombuffer(delta.links.rows, plan.links.dtype)[["source", "target", "reserved_kbps"]].tolist()
     rows += [(key >> 16, key & 0xFFFF, 0) for key in np.frombuffer(delta.links.deleted_keys, np.uint32).tolist()]
     return [(nodes[source].name, nodes[target].name, reserved_kbps) for source, target, reserved_kbps in rows]
+
+
+def _describe_leases(plan: Plan) -> list[tuple[str, str, float]]:
+    sites = plan.topology.sites
+    return [
+        (sites[source].name, sites[target].name, rate_kbps) for source, target, rate_kbps, _ in plan.leases.tolist()
+    ]

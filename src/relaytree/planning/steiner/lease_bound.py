@@ -41,9 +41,9 @@ class LeaseBound:
 
     def compute_bound(self, watching_edge_counts: NDArray[Any]) -> float | None:
         """Return the bound for the argument of `LowerBound.compute_bound`, or None if no trunk is leased."""
-        tariffs, counts = self._tariffs, watching_edge_counts * self._bound.is_reachable
-        if not tariffs.has_leases:
+        if not self._tariffs.has_leases:
             return None
+        tariffs, counts = self._tariffs, watching_edge_counts * self._bound.is_reachable
         is_committed, bounds = tariffs.committed_kbps > 0, [self._bound.compute_bound(counts)]
         # An edge could receive its copy over a trunk, so a price below the local one lowers the bound of the further
         # edges of a site. It gains at most the part of the site's leases that their first copies leave free.

@@ -12,7 +12,7 @@ import msgspec
 from relaytree.model.errors import InputError
 from relaytree.model.plan import Plan, create_empty_plan
 from relaytree.model.scenario import Scenario
-from relaytree.planning.bill import compute_bill
+from relaytree.planning.bill import compute_plan_bill
 from relaytree.planning.engine import PlanningEngine, compile_kernels
 from relaytree.planning.settings import PlannerSettings
 from relaytree.runtime.process_control import set_parent_death_signal
@@ -94,7 +94,7 @@ def evaluate_policy(
         else:
             engine = create_engine(variant, create_empty_plan(scenario.topology))
             result = compute_first_plan(engine, demand, descriptors)
-        bill, counts = compute_bill(scenario.topology, result.plan.links), result.statistics
+        bill, counts = compute_plan_bill(result.plan), result.statistics
         trials.append(Trial(variant.description, counts.refused_pair_count, counts.unprotected_pair_count, bill.total))
     _, best = min(zip(trials, variants, strict=True), key=lambda pair: (pair[0].refused_pair_count, pair[0].bill))
     return PolicyResult(

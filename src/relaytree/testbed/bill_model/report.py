@@ -2,7 +2,7 @@
 
 import msgspec
 
-from relaytree.planning.bill import Bill
+from relaytree.planning.bill import Bill, LeaseUse
 from relaytree.testbed.video.settings import VideoSettings
 
 
@@ -97,6 +97,9 @@ class SimulationReport(msgspec.Struct):
     reservation_changes_per_minute: float
     lower_bound: float
     metro_lower_bound: float | None
+    lease_lower_bound: float | None  # With steering, it counts edges as `metro_lower_bound` does.
+    leases: list[LeaseUse]  # At the end.
+    lease_change_count: int
     steering: SteeringSummary | None
     request_count: int
     refusal_count: int
@@ -129,10 +132,14 @@ class SimulationReport(msgspec.Struct):
     @property
     def reference_bound(self) -> float:
         """Worse steering raises `lower_bound`, so a steered bill is compared with `metro_lower_bound`."""
+        if self.lease_lower_bound is not None:
+            return self.lease_lower_bound
         return self.lower_bound if self.metro_lower_bound is None else self.metro_lower_bound
 
     @property
     def bound_name(self) -> str:
+        if self.lease_lower_bound is not None:
+            return "lease lower bound"
         return "lower bound" if self.metro_lower_bound is None else "metro lower bound"
 
     @property

@@ -23,10 +23,12 @@ from relaytree.model.plan import Plan, create_empty_plan, find_refused_pairs
 from relaytree.model.scenario import Scenario
 from relaytree.model.sizing import Descriptor
 from relaytree.node.timing import OVERLAP_DURATION_S
+from relaytree.planning.bill import list_leases
 from relaytree.planning.demand.counts import count_by_site
 from relaytree.planning.engine import PlanningEngine
 from relaytree.planning.planner import BRANCHES_PER_SIZING_STEP
 from relaytree.planning.result import PlanResult
+from relaytree.planning.steiner.lease_bound import LeaseBound
 from relaytree.planning.steiner.lower_bound import LowerBound
 from relaytree.testbed.bill_model.billing import BillMeter
 from relaytree.testbed.bill_model.frames import FramePlayer
@@ -142,6 +144,7 @@ class Simulator:
         self._played_row_count, self._unreported_rows = self._count_rows_until(self._now_s), scenario.demand[:0]
         self._lower_bound = LowerBound(scenario.topology)
         self._metro_bounds: list[float] = []  # By sample, with steering.
+        self._lease_bound, self._lease_bounds = LeaseBound(scenario.topology), list[float]()
         self._samples: list[Sample] = []
         self._delay_checks: list[DelayCheck] = []
         self._full_plans: list[FullPlan] = []
@@ -389,13 +392,16 @@ class Simulator:
     def _record_sample(self) -> None:
         viewers = self._viewers
         channels, edges = viewers.get_served_pairs()
+        required_counts = edge_counts = count_by_site(self._scenario.topology, channels, edges)
         if self._steering is not None:
-            edge_counts = self._steering.count_required_edges(channels, edges)
-            self._metro_bounds.append(self._lower_bound.compute_bound(edge_counts))
+            required_counts = self._steering.count_required_edges(channels, edges)
+            self._metro_bounds.append(self._lower_bound.compute_bound(required_counts))
+        if (lease_bound := self._lease_bound.compute_bound(required_counts)) is not None:
+            self._lease_bounds.append(lease_bound)
         sample = Sample(
             time_s=round(self._now_s, 6),
             bill=self._meter.current_total,
-            lower_bound=self._lower_bound.compute_bound(count_by_site(self._scenario.topology, channels, edges)),
+            lower_bound=self._lower_bound.compute_bound(edge_counts),
             served_pair_count=len(channels),
             waiting_pair_count=len(viewers.get_waiting_pairs()[0]),
             unprotected_pair_count=self._result.statistics.unprotected_pair_count,
@@ -438,6 +444,9 @@ class Simulator:
             reservation_changes_per_minute=meter.compute_changes_per_minute(),
             lower_bound=_average_samples(bounds),
             metro_lower_bound=None if self._steering is None else _average_samples(self._metro_bounds),
+            lease_lower_bound=_average_samples(self._lease_bounds) if self._lease_bounds else None,
+            leases=list_leases(self._result.plan),
+            lease_change_count=meter.lease_change_count,
             steering=None if self._steering is None else self._steering.summarize_arrivals(),
             request_count=viewers.request_count,
             refusal_count=viewers.refusal_count,

@@ -12,10 +12,12 @@ from relaytree.model.plan import create_empty_plan, find_refused_pairs, iterate_
 from relaytree.model.refusal import describe_refusal
 from relaytree.model.scenario import Scenario
 from relaytree.model.sizing import Descriptor
-from relaytree.planning.bill import Bill, compute_bill
+from relaytree.planning.bill import Bill, LeaseUse, compute_plan_bill, list_leases
+from relaytree.planning.demand.counts import count_by_site
 from relaytree.planning.engine import PlanningEngine, compile_kernels
 from relaytree.planning.result import PlanResult, PlanStatistics
 from relaytree.planning.settings import PlannerSettings
+from relaytree.planning.steiner.lease_bound import LeaseBound
 from relaytree.planning.steiner.lower_bound import compute_lower_bound
 from relaytree.testbed.bill_model.origins import Origins
 from relaytree.testbed.video.settings import VideoSettings
@@ -32,13 +34,16 @@ class PlannedChannel(msgspec.Struct):
     refused: dict[str, str]  # The reason by edge.
 
 
-class PlanReport(msgspec.Struct):
+class PlanReport(msgspec.Struct, omit_defaults=True):
     bill: Bill
     lower_bound: float  # For the served pairs.
     planning_time_s: float
     statistics: PlanStatistics
     links: list[PlannedLink]
     channels: dict[str, PlannedChannel]
+    # Only if a trunk is leased.
+    leases: list[LeaseUse] | None = None
+    lease_lower_bound: float | None = None
 
 
 def compute_first_plan(
@@ -71,11 +76,14 @@ def create_plan_report(
     for edge, channel, *cause in plan.refusals.tolist():
         channels[channel].refused[names[edge]] = describe_refusal(topology, edge, channel, *cause).reason
     links = plan.links[["source", "target", "reserved_kbps"]].tolist()
+    lease_bound = LeaseBound(topology).compute_bound(count_by_site(topology, served["channel"], served["edge"]))
     return PlanReport(
-        bill=compute_bill(topology, plan.links),
+        bill=compute_plan_bill(plan),
         lower_bound=compute_lower_bound(topology, served["channel"], served["edge"]),
         planning_time_s=planning_time_s,
         statistics=result.statistics,
         links=[PlannedLink(names[source], names[target], rate_kbps / 1000) for source, target, rate_kbps in links],
         channels={channel.name: planned for channel, planned in zip(topology.channels, channels, strict=True)},
+        leases=None if lease_bound is None else list_leases(plan),
+        lease_lower_bound=lease_bound,
     )

@@ -18,6 +18,9 @@ class Event(msgspec.Struct, frozen=True, gc=False, omit_defaults=True):
     epoch_hash: str = ""
     # epoch_saved: (source, target, reserved_kbps) of the links that changed, or of all links in a snapshot
     links: tuple[tuple[str, str, int], ...] = ()
+    leases: tuple[tuple[str, str, float], ...] | None = (
+        None  # (source site, target site, leased_kbps); None: unchanged.
+    )
     is_snapshot: bool = False
     moved_branch_count: int = 0
     causes: tuple[str, ...] = ()
