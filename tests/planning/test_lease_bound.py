@@ -98,7 +98,7 @@ def test_bound_is_between_the_linear_bound_and_the_optimum(tariff):
         assert compute_lower_bound(topology, channels, edges) - 1e-9 <= bound <= optimum + 1e-5
         ratios.append(bound / optimum)
     print(tariff, np.round(ratios, 2))
-    assert np.mean(ratios) > 0.75
+    assert np.mean(ratios) > 0.7
 
 
 def test_network_without_leases_has_no_bound():

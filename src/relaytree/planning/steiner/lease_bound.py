@@ -6,6 +6,7 @@ Each trunk's price is divided among these constraints. The bound is the sum of t
 `lower_bound` at the remaining prices. A term only raises the bill, so the bound holds for every term.
 """
 
+import math
 from collections.abc import Iterator
 from typing import Any, NamedTuple
 
@@ -20,6 +21,7 @@ from relaytree.planning.tariffs import Tariffs
 # Trees may cross a cut several times, so a cut whose rate rounds up by little can lower the bound. Each of these
 # factors gives one bound, from the cuts that round up by more.
 _MIN_ROUNDING_FACTORS = (1.0, 1.15)
+_MAX_UNIT_COUNT = 100_000
 _COMMITTED_PRICE_SHARES = (0.0, 0.5, 1.0)
 
 
@@ -106,7 +108,16 @@ class LeaseBound:
         if not tariffs.has_sizes[trunks].all():
             return rate_kbps
         levels_kbps = np.unique(levels_kbps[levels_kbps > 0])
-        is_whole = (levels_kbps % 1 == 0).all()
-        divisor_kbps = float(np.gcd.reduce(levels_kbps.astype(np.int64))) if is_whole else 0.0
-        multiple_kbps = np.ceil(rate_kbps / divisor_kbps - TOLERANCE) * divisor_kbps if is_whole else rate_kbps
-        return float(max(multiple_kbps, levels_kbps[0]))
+        if (levels_kbps % 1).any():
+            return float(max(rate_kbps, levels_kbps[0]))
+        unit_kbps = int(np.gcd.reduce(levels_kbps.astype(np.int64)))
+        unit_count = math.ceil(rate_kbps / unit_kbps - TOLERANCE)
+        max_count = unit_count + int(levels_kbps[0]) // unit_kbps
+        if max_count > _MAX_UNIT_COUNT:
+            return float(max(unit_count * unit_kbps, levels_kbps[0]))
+        sums = 1  # Bit i is set if some levels sum to i units.
+        for shift in (levels_kbps // unit_kbps).astype(np.int64).tolist():
+            while shift <= max_count:
+                sums, shift = (sums | sums << shift) & ((2 << max_count) - 1), 2 * shift
+        sums >>= unit_count
+        return float(unit_kbps * (unit_count + (sums & -sums).bit_length() - 1))
