@@ -63,7 +63,7 @@ class LinkPricing:
         site_count = len(self.site_prices_per_mbps)
         cells = self.node_sites[links["source"]] * site_count + self.node_sites[links["target"]]
         sums = np.bincount(cells, link_values, site_count**2).reshape(site_count, site_count)
-        return sums[leases["source_site"], leases["target_site"]].astype(np.float64)
+        return np.asarray(sums[leases["source_site"], leases["target_site"]], np.float64)
 
     def compute_unused_costs(self, links: Table, leases: Table) -> NDArray[np.float64]:
         """Return [lease, category]: the cost of what `links` leave unused, in the shares of their own categories.

@@ -35,7 +35,8 @@ class Tariffs:
             np.where(sizes_kbps >= rates_kbps[..., None], sizes_kbps, np.inf).min(axis=-1, initial=np.inf),
             np.ceil(rates_kbps / steps_kbps) * steps_kbps,
         )
-        return np.where(rates_kbps <= self.committed_kbps[trunks], self.committed_kbps[trunks], leased_kbps)
+        committed_kbps = self.committed_kbps[trunks]
+        return np.asarray(np.where(rates_kbps <= committed_kbps, committed_kbps, leased_kbps))
 
     def find_lower_leases(self, leased_kbps: _Floats) -> _Floats:
         """Return the next billed rate below each of `leased_kbps`, or the commitment, which is the lowest."""
