@@ -12,6 +12,7 @@ import pytest
 from relaytree.controller.admin.explanation import explain_pair
 from relaytree.controller.admin.health import HealthMonitor
 from relaytree.controller.admin.problems import ProblemTable
+from relaytree.controller.admin.timeline.store import Timeline
 from relaytree.controller.dashboard.view import SiteTraffic
 from relaytree.controller.planner.replica import PlannerReplica
 from relaytree.controller.report_table import DemandRows
@@ -45,7 +46,7 @@ def create_monitor(plan, *reports):
     service = SimpleNamespace(
         get_status=lambda: SimpleNamespace(leader_name="planner-1"), list_unavailable_replicas=list
     )
-    return HealthMonitor("planner-1", SimpleNamespace(frontends=[]), replica, service, ProblemTable())
+    return HealthMonitor("planner-1", SimpleNamespace(frontends=[]), replica, service, ProblemTable(Timeline()))
 
 
 async def test_planned_pair_that_stays_without_video_impairs_the_state(plan):

@@ -25,7 +25,8 @@ async def test_start_times_survive_the_planners(browser, deployment):
 
     async def has_lines():
         text = await asyncio.to_thread(browser.execute_script, "return document.body.innerText")
-        lines = (f"{time:%T}\t{label}: {name}" for name, time in times.items() for label in ("nodes lost", "lost"))
+        columns = "", "ongoing\tdegraded\t"  # Of the state's table, and of the timeline.
+        lines = (f"{time:%T}\t{middle}nodes lost: {name}" for name, time in times.items() for middle in columns)
         return all(line in text for line in lines)
 
     planners = set(deployment.planners)

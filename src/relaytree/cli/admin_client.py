@@ -52,8 +52,7 @@ class AdminClient:
         if config_directory is None:
             raise InputError("expected --config-directory or --state-directory")
         self.config_directory, self.config = config_directory, load_config(config_directory)
-        scheme = "https" if self.config.http_tls else "http"
-        self._urls = {planner.name: f"{scheme}://{planner.http_address}" for planner in self.config.planners}
+        self._urls = {planner.name: self.config.get_http_url(planner) for planner in self.config.planners}
         self._headers = {"Authorization": f"Bearer {load_tokens(config_directory).admin}"}
         self.call_timeout_s = CALL_TIMEOUT_S
         self._ssl_context = create_http_client_context(config_directory)

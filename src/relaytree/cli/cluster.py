@@ -52,6 +52,8 @@ def launch_cluster(
     print(
         f"{process_count} processes are ready; their addresses and tokens are in {state_directory / CLUSTER_FILE_NAME}"
     )
+    planner = next(process for process in read_cluster_file(state_directory).processes if process.role == "planner")
+    print(f"The dashboard is at {planner.http_url}/dashboard?token=ADMIN_TOKEN")
 
 
 @command.command("start")

@@ -37,6 +37,7 @@ COMMAND_SUMMARIES = {
     },
     "Operate": {
         "status": "Show the leader, quorum, bill and refusals.",
+        "timeline": "Show past problems and changes by time, channel, metro or node.",
         "explain": "Show a channel's path to an edge, or why it is refused.",
         "drain": "Move all transit traffic off a node, site or trunk.",
         "undrain": "End a drain.",

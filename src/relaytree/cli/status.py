@@ -14,7 +14,8 @@ def command(
     config_directory: ConfigDirectory = None, state_directory: LocalStateDirectory = None, is_json: JsonFlag = False
 ) -> None:
     """Show the overall state with its problems, the quorum, the bill and refusals. Exits 1 without a leader."""
-    status = AdminClient(config_directory, state_directory).fetch_json("GET", "cluster")
+    client = AdminClient(config_directory, state_directory)
+    status = client.fetch_json("GET", "cluster")
     if is_json:
         print_json(status)
         return
@@ -39,6 +40,9 @@ def command(
         "refused pairs": f"{sum(refusals.values())} {_format_counts(refusals)}",
         "unprotected pairs": status["unprotected_pair_count"],
     }
+    for planner in client.config.planners:
+        if planner.name == status["leader"]:
+            rows["dashboard"] = f"{client.config.get_dashboard_url(planner)}?token=ADMIN_TOKEN"
     if loss := status["lost_epochs"]:
         start = f" after {datetime.fromtimestamp(loss['start_time_s'], UTC):%FT%TZ}" if loss["start_time_s"] else ""
         rows["lost epochs"] = f"{loss['first_epoch']} to at least {loss['last_epoch']}, with the changes saved{start}"

@@ -24,6 +24,15 @@ class Figures:
 
 
 @dataclass(frozen=True)
+class Disclosure:
+    """A table cell that opens to show `items`. It stays open across updates that keep its `key`."""
+
+    key: str
+    summary: str
+    items: Sequence[str]
+
+
+@dataclass(frozen=True)
 class Banner:
     """The overall state, which is also the panel's CSS class, above a table of its reasons."""
 
@@ -97,6 +106,7 @@ class MapSite:
     viewer_count: int
     is_origin: bool
     lost_node_count: int
+    is_selected: bool = False
 
 
 @dataclass(frozen=True)

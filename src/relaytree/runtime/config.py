@@ -65,6 +65,12 @@ class ClusterConfig(msgspec.Struct, frozen=True):
     credentials: tuple[Credential, ...] = ()  # As of the latest `token rotate`, in case that its epoch gets lost.
     creation_time_s: float | None = None  # The Unix time of `init`, which version 0.1.0 did not record.
 
+    def get_http_url(self, endpoint: Endpoint) -> str:
+        return f"{'https' if self.http_tls else 'http'}://{endpoint.http_address}"
+
+    def get_dashboard_url(self, planner: Endpoint) -> str:
+        return f"{self.get_http_url(planner)}/dashboard"
+
 
 class ProcessConfig(msgspec.Struct, frozen=True):
     role: ProcessRole

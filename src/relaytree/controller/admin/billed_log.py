@@ -1,4 +1,4 @@
-"""The layer between the epoch log and the planner that adds the ledger and the problems to the replicated state."""
+"""The layer between the epoch log and the planner that adds the ledger, problems and timeline to the saved state."""
 
 import asyncio
 import dataclasses
@@ -20,6 +20,9 @@ from relaytree.controller.admin.late_epochs import LateEpochs
 from relaytree.controller.admin.ledger import Charge, Correction, Ledger
 from relaytree.controller.admin.live_demand import get_live_demand
 from relaytree.controller.admin.problems import ProblemTable
+from relaytree.controller.admin.timeline.changes import has_changes, list_epoch_changes
+from relaytree.controller.admin.timeline.entry import ChangeKind, TimelineEntry
+from relaytree.controller.admin.timeline.store import SavedTimeline, Timeline, decode_entries, encode_entries
 from relaytree.controller.planner.replica import PlannerReplica
 from relaytree.controller.report_table import DemandRows
 from relaytree.controller.timing import FRONTEND_SILENCE_TIMEOUT_S
@@ -62,6 +65,7 @@ class _Payload(msgspec.Struct, frozen=True, array_like=True):
     problems: bytes | None = None  # From `ProblemTable.encode_rows`; None: unchanged.
     correction: Correction | None = None
     is_estimated: bool = False  # Of the charge since the previous epoch.
+    timeline_entries: bytes = b""  # From `encode_entries`.
 
 
 class _SnapshotData(msgspec.Struct, frozen=True, array_like=True):
@@ -69,6 +73,7 @@ class _SnapshotData(msgspec.Struct, frozen=True, array_like=True):
     ledger: bytes
     epoch_loss: EpochLoss | None = None
     problems: bytes = b""
+    timeline: SavedTimeline = SavedTimeline()
 
 
 class BilledLog:
@@ -78,7 +83,9 @@ class BilledLog:
     """
 
     def __init__(self, replica: PlannerReplica, frontend_count: int) -> None:
-        self.problems = ProblemTable()
+        self._timeline = Timeline()
+        self.problems = ProblemTable(self._timeline)
+        self._resignation_time_s = -math.inf  # Monotonic.
         self._replica = replica
         self._ledger, self._ledger_lock = Ledger(), asyncio.Lock()
         # This thread does all work on the ledger, in order, so that the next epoch is planned during a charge.
@@ -94,6 +101,7 @@ class BilledLog:
         async with asyncio.TaskGroup() as tasks:
             tasks.create_task(self._replica.run(self))
             tasks.create_task(self._update_channel_shares())
+            tasks.create_task(self._timeline.compress_entries())
 
     async def propose(self, epoch: int, payload: bytes) -> object | None:
         shares, self._unsaved_shares = self._unsaved_shares, None
@@ -104,6 +112,8 @@ class BilledLog:
         correction = self._late_epochs.find_correction(replica.receipts, self._ledger.corrected_epoch, time.monotonic())
         is_estimated = self._is_charge_estimated or replica.has_nodes_with_lost_epoch()
         entry = _Payload(payload, shares, elapsed_s, replica.epoch_loss, None, problems, correction, is_estimated)
+        if self._timeline.unsaved_entries:
+            entry = msgspec.structs.replace(entry, timeline_entries=encode_entries(self._timeline.unsaved_entries))
         return await self._log.propose(epoch, msgspec.msgpack.encode(entry))
 
     async def read_ledger(self, function: Callable[[Ledger, Plan], Result]) -> Result:
@@ -117,6 +127,7 @@ class BilledLog:
         payload, previous_plan = msgspec.msgpack.decode(entry.payload, type=_Payload), self._replica.saved.plan
         _check_entry_version(payload.delta)
         self._replica.record_epoch_loss(payload.epoch_loss)
+        self._timeline.add_saved_entries(decode_entries(payload.timeline_entries))
         if payload.problems is not None:
             self.problems.load_saved_rows(payload.problems)
         elapsed_s = math.inf if payload.elapsed_s is None else payload.elapsed_s
@@ -128,11 +139,16 @@ class BilledLog:
             arguments = self._ledger, entry.time_s, payload, previous_plan
             self._charge = asyncio.get_running_loop().run_in_executor(self._ledger_thread, _record_entry, *arguments)
             self._charge.add_done_callback(partial(self._record_charge, entry.epoch))
+        if previous_plan is not None and (plan := self._replica.saved.plan) and has_changes(previous_plan, plan):
+            self._timeline.add_saved_entries(
+                await asyncio.to_thread(list_epoch_changes, previous_plan, plan, entry.time_s)
+            )
 
     async def load_snapshot(self, epoch: int, epoch_hash: str, data: bytes) -> None:
         snapshot = msgspec.msgpack.decode(data, type=_SnapshotData)
         _check_entry_version(snapshot.plan)
         self._replica.record_epoch_loss(snapshot.epoch_loss)
+        self._timeline.saved = snapshot.timeline
         self.problems.load_saved_rows(snapshot.problems)
         previous_epoch = self._replica.saved.epoch
         async with self._ledger_lock:
@@ -146,9 +162,9 @@ class BilledLog:
                 self._late_epochs.discard_charges()
 
     async def create_snapshot(self) -> bytes:
-        encoded_ledger, problems = self._encode_ledger(), self.problems.saved_data
+        encoded_ledger, problems, timeline = self._encode_ledger(), self.problems.saved_data, self._timeline.saved
         plan = await self._replica.create_snapshot()
-        snapshot = _SnapshotData(plan, await encoded_ledger, self._replica.epoch_loss, problems)
+        snapshot = _SnapshotData(plan, await encoded_ledger, self._replica.epoch_loss, problems, timeline)
         await self._finish_charge()
         return msgspec.msgpack.encode(snapshot)
 
@@ -163,7 +179,20 @@ class BilledLog:
 
     async def handle_leadership(self, is_leader: bool) -> None:
         self._unsaved_shares = None
+        self.problems.discard_unsaved_changes()
+        if not is_leader:
+            self._resignation_time_s = time.monotonic()
+        elif self._replica.saved.plan is not None:
+            self._record_leader_change()
         await self._replica.handle_leadership(is_leader)
+
+    def _record_leader_change(self) -> None:
+        """The entry starts when this replica last knew a leader, unless it has known none since its own start."""
+        vacancy_s = min(self._replica.get_leader_silence_s(), time.monotonic() - self._resignation_time_s)
+        now_s, name = time.time(), self._replica.get_leader_name() or ""
+        start_time_s = now_s - vacancy_s if math.isfinite(vacancy_s) else now_s
+        entry = TimelineEntry(ChangeKind.LEADER_CHANGE.value, name, int(start_time_s), int(now_s))
+        self._timeline.add_unsaved_entries([entry])
 
     def _record_charge(self, next_epoch: int, future: asyncio.Future[Charge | None]) -> None:
         if not future.cancelled() and (charge := future.result()) is not None:

@@ -23,6 +23,9 @@ from relaytree.controller.admin.problem_checks import (
     list_late_pairs,
 )
 from relaytree.controller.admin.problems import Finding, Health, ProblemKind, ProblemTable
+from relaytree.controller.admin.timeline.changes import list_publisher_changes
+from relaytree.controller.admin.timeline.downstream import DownstreamSites
+from relaytree.controller.admin.timeline.entry import create_node_scope
 from relaytree.controller.planner.replica import PlannerReplica
 from relaytree.controller.report_table import compute_current_demand
 from relaytree.model.control_messages import REPORT_INTERVAL_S, SequencedReport
@@ -90,6 +93,7 @@ class HealthMonitor:
         self._audiences: dict[int, tuple[int, float]] = {}  # By channel: its viewers, and when it last had any.
         self._refused_audiences: dict[int, int] = {}
         self._unserved = UnservedPairs()
+        self._downstream_sites = DownstreamSites()
         self.sampled_health: Health | None = None  # At most `SAMPLE_INTERVAL_S` old.
         self._unserved_viewer_counts: dict[tuple[int, int], int] = {}  # Of the pairs that no other problem explains.
 
@@ -110,7 +114,7 @@ class HealthMonitor:
         is_leader = self._replica.planning.is_leader
         self._leadership_start_time_s = min(self._leadership_start_time_s, now_s) if is_leader else math.inf
         if is_leader:
-            self._problems.end_absent_rows(now_s > self._leadership_start_time_s + _DETECTION_TIME_S)
+            self._problems.end_absent_rows(now_s > self._leadership_start_time_s + _DETECTION_TIME_S, time.time())
 
     async def _save_problems(self) -> None:
         while True:
@@ -129,12 +133,18 @@ class HealthMonitor:
                 findings = await asyncio.to_thread(self._sample_reports, plan, self._replica.get_sequenced_reports())
             if update_count == self._update_count:  # Otherwise `evaluate_health` has stored later findings.
                 self._update_problems(findings)
+            self._record_publishers()
             self.sampled_health = await asyncio.to_thread(self._problems.get_health)
 
     def _sample_reports(self, plan: Plan, reports: Reports) -> list[Finding]:
         self._unserved.add_sample({node: report.state for node, report in reports.items()})
         self._count_unserved_viewers(plan, reports)
-        return list(find_problems(self._collect_observations(plan, reports)))
+        return self._downstream_sites.extend_findings(plan, find_problems(self._collect_observations(plan, reports)))
+
+    def _record_publishers(self) -> None:
+        if self._replica.planning.is_leader and (plan := self._replica.saved.plan) is not None:
+            timeline, reports = self._problems.timeline, self._replica.get_reports()
+            timeline.add_unsaved_entries(list_publisher_changes(plan, reports, timeline.list_publishers(), time.time()))
 
     def _count_unserved_viewers(self, plan: Plan, sequenced_reports: Reports) -> None:
         """A pair keeps its largest audience, because its viewers leave between their retries."""
@@ -206,9 +216,11 @@ class HealthMonitor:
         for index, node in enumerate(plan.topology.nodes):
             if not node.is_removed and index not in plan.lost_nodes:
                 if not router.is_connected(index):
-                    yield Finding(kind, node.name)
+                    yield Finding(kind, node.name, scope=create_node_scope(plan.topology, [index]))
                 if index in self._replica.planning.partitioned_nodes:
-                    yield Finding(ProblemKind.PARTITIONED_NODES, node.name)
+                    yield Finding(
+                        ProblemKind.PARTITIONED_NODES, node.name, scope=create_node_scope(plan.topology, [index])
+                    )
 
 
 def _count_viewers(reports: Reports, pairs: Sequence[Pair]) -> dict[Pair, int]:

@@ -5,7 +5,7 @@ from collections.abc import Iterable, Sequence
 from relaytree.model.errors import InputError
 from relaytree.model.topology import Channel, Node, Topology
 
-_MAX_LISTED_NAME_COUNT = 5
+MAX_LISTED_NAME_COUNT = 5
 
 
 def find_site(topology: Topology, name: str) -> int:
@@ -52,10 +52,8 @@ def list_edges(topology: Topology) -> list[int]:
 def format_name_list(names: Iterable[str]) -> str:
     """Return the first distinct names in sorted order, and the number of the others."""
     sorted_names = sorted(set(names))
-    omitted_count = len(sorted_names) - _MAX_LISTED_NAME_COUNT
-    return ", ".join(sorted_names[:_MAX_LISTED_NAME_COUNT]) + (
-        f" and {omitted_count} more" if omitted_count > 0 else ""
-    )
+    omitted_count = len(sorted_names) - MAX_LISTED_NAME_COUNT
+    return ", ".join(sorted_names[:MAX_LISTED_NAME_COUNT]) + (f" and {omitted_count} more" if omitted_count > 0 else "")
 
 
 def _find_present(kind: str, items: Sequence[Node | Channel], name: str) -> int:

@@ -13,6 +13,7 @@ import numpy as np
 from relaytree.controller.admin.drains import find_closed_channels
 from relaytree.controller.admin.names import format_name_list, list_edges
 from relaytree.controller.admin.problems import Finding, ProblemKind, State
+from relaytree.controller.admin.timeline.entry import Scope, create_node_scope, create_scope
 from relaytree.model.plan import Plan
 from relaytree.model.reports import NodeReport
 from relaytree.planning.tables.saved_state import decode_state
@@ -48,12 +49,22 @@ class Observations:
         return {index: channel.name for index, channel in channels if not channel.is_removed}
 
     @cached_property
-    def refused_edge_counts(self) -> dict[int, int]:
-        counts = enumerate(np.bincount(self.plan.refusals["channel"]).tolist())
-        return {channel: count for channel, count in counts if count and channel in self.channel_names}
+    def refused_edges(self) -> dict[int, list[int]]:
+        """By channel."""
+        rows = self.plan.refusals[np.argsort(self.plan.refusals["channel"], kind="stable")]
+        channels, starts = np.unique(rows["channel"], return_index=True)
+        groups = zip(channels.tolist(), np.split(rows["edge"], starts)[1:], strict=True)
+        return {channel: edges.tolist() for channel, edges in groups if channel in self.channel_names}
 
     def get_node_name(self, node: int) -> str:
         return self.plan.topology.nodes[node].name
+
+    def create_node_scope(self, *nodes: int, channel: int | None = None) -> Scope:
+        return create_node_scope(self.plan.topology, nodes, channel)
+
+    def create_source_scope(self, channel: int) -> Scope:
+        """Return the scope of a problem at the active origin of `channel`, which affects every site."""
+        return create_scope(channel, [self.plan.get_active_origin(channel)])
 
 
 def find_problems(observations: Observations) -> Iterator[Finding]:
@@ -68,16 +79,20 @@ def _check_plan(observations: Observations) -> Iterator[Finding]:
     for index in plan.lost_nodes:
         if (node := topology.nodes[index]).is_removed:
             continue
+        scope = observations.create_node_scope(index)
         if node.role == "origin":
             state = State.IMPAIRED if origin_audiences[index] else State.DEGRADED
-            yield Finding(ProblemKind.LOST_NODES, node.name, origin_audiences[index], "origin", state)
+            yield Finding(ProblemKind.LOST_NODES, node.name, origin_audiences[index], "origin", state, scope)
         else:
-            yield Finding(ProblemKind.LOST_NODES, node.name, observations.lost_edge_audiences.get(index))
+            yield Finding(ProblemKind.LOST_NODES, node.name, observations.lost_edge_audiences.get(index), scope=scope)
     for trunk in plan.lost_trunks:
-        yield Finding(ProblemKind.LOST_TRUNKS, topology.format_trunk(trunk))
+        yield Finding(ProblemKind.LOST_TRUNKS, topology.format_trunk(trunk), scope=create_scope(sites=trunk))
     for resource_kind, source, target, _ in decode_state(plan.planner_state).slow_resources:
-        name = topology.format_trunk((source, target)) if resource_kind == "trunk" else topology.nodes[source].name
-        yield Finding(ProblemKind.SLOW_RESOURCES, name)
+        if resource_kind == "trunk":
+            name, scope = topology.format_trunk((source, target)), create_scope(sites=(source, target))
+        else:
+            name, scope = topology.nodes[source].name, observations.create_node_scope(source)
+        yield Finding(ProblemKind.SLOW_RESOURCES, name, scope=scope)
     if plan.directives.capacity_change is not None:
         for name in list_exceeded_resources(compute_target_topology(plan), plan.links):
             yield Finding(ProblemKind.UNRELEASED_CAPACITY, name)
@@ -85,38 +100,42 @@ def _check_plan(observations: Observations) -> Iterator[Finding]:
 
 def _check_sites(observations: Observations) -> Iterator[Finding]:
     plan, audiences = observations.plan, observations.lost_edge_audiences
-    edges_by_site: dict[str, set[int]] = {}
+    edges_by_site: dict[int, set[int]] = {}
     for edge in list_edges(plan.topology):
-        edges_by_site.setdefault(plan.topology.sites[plan.topology.nodes[edge].site].name, set()).add(edge)
-    for name, edges in edges_by_site.items():
+        edges_by_site.setdefault(plan.topology.nodes[edge].site, set()).add(edge)
+    for site, edges in edges_by_site.items():
+        name, scope = plan.topology.sites[site].name, create_scope(sites=[site])
         if edges <= plan.lost_nodes:
             viewer_count = sum(audiences[edge] for edge in edges) if edges <= audiences.keys() else None
-            yield Finding(ProblemKind.LOST_SITES, name, viewer_count)
+            yield Finding(ProblemKind.LOST_SITES, name, viewer_count, scope=scope)
         elif edges - plan.lost_nodes <= plan.directives.drained_nodes:
-            yield Finding(ProblemKind.DRAINED_SITES, name)
+            yield Finding(ProblemKind.DRAINED_SITES, name, scope=scope)
 
 
 def _check_nodes(observations: Observations) -> Iterator[Finding]:
+    def create_finding(kind: ProblemKind, node: int, detail: str = "") -> Finding:
+        return Finding(kind, observations.get_node_name(node), None, detail, None, observations.create_node_scope(node))
+
     for node, report in observations.reports.items():
-        name = observations.get_node_name(node)
         if report.has_expired_certificate:
-            yield Finding(ProblemKind.EXPIRED_CERTIFICATES, name)
+            yield create_finding(ProblemKind.EXPIRED_CERTIFICATES, node)
         if report.is_unreachable_by_viewers:
-            yield Finding(ProblemKind.UNREACHABLE_EDGES, name)
+            yield create_finding(ProblemKind.UNREACHABLE_EDGES, node)
         for source, capacity_kbps in report.measured_capacities_kbps.items():
-            link_name = f"{observations.get_node_name(source)}/{name}"
-            yield Finding(ProblemKind.MEASURED_CAPACITY, link_name, detail=f"{capacity_kbps / 1000:.1f} Mbit/s")
+            name = f"{observations.get_node_name(source)}/{observations.get_node_name(node)}"
+            detail, scope = f"{capacity_kbps / 1000:.1f} Mbit/s", observations.create_node_scope(source, node)
+            yield Finding(ProblemKind.MEASURED_CAPACITY, name, detail=detail, scope=scope)
         if report.is_overloaded:
-            yield Finding(ProblemKind.OVERLOADED_NODES, name)
+            yield create_finding(ProblemKind.OVERLOADED_NODES, node)
         if report.viewer_shortage and report.viewer_shortage.has_refused_request:
-            yield Finding(ProblemKind.FULL_EDGES, name)
+            yield create_finding(ProblemKind.FULL_EDGES, node)
         elif reasons := [
             reason
             for channel, reason in report.refused_requests
             # Other kinds show these with their causes.
-            if reason != "no_publisher" and channel not in observations.refused_edge_counts
+            if reason != "no_publisher" and channel not in observations.refused_edges
         ]:
-            yield Finding(ProblemKind.REFUSED_REQUESTS, name, detail=format_name_list(reasons))
+            yield create_finding(ProblemKind.REFUSED_REQUESTS, node, format_name_list(reasons))
 
 
 def _check_publishers(observations: Observations) -> Iterator[Finding]:
@@ -130,10 +149,10 @@ def _check_publishers(observations: Observations) -> Iterator[Finding]:
         if channel in observations.channel_names and plan.get_active_origin(channel) == node
     }
     for channel in (audiences.keys() | requested_channels) & observations.channel_names.keys():
-        if channel not in published_channels:
-            yield Finding(ProblemKind.NO_PUBLISHER, observations.channel_names[channel], audiences.get(channel))
-        elif channel in stalled_channels:
-            yield Finding(ProblemKind.STALLED_PUBLISHERS, observations.channel_names[channel], audiences.get(channel))
+        if channel not in published_channels or channel in stalled_channels:
+            kind = ProblemKind.STALLED_PUBLISHERS if channel in published_channels else ProblemKind.NO_PUBLISHER
+            name, scope = observations.channel_names[channel], observations.create_source_scope(channel)
+            yield Finding(kind, name, audiences.get(channel), scope=scope)
 
 
 def _check_pairs(observations: Observations) -> Iterator[Finding]:
@@ -147,16 +166,23 @@ def _check_pairs(observations: Observations) -> Iterator[Finding]:
         for channel, edges in edges_by_channel.items():
             yield channel, edges, f"at {format_name_list(map(observations.get_node_name, edges))}"
 
-    for channel, edge_count in observations.refused_edge_counts.items():
-        detail = f"at {edge_count} edge{'s' * (edge_count > 1)}"
-        yield Finding(ProblemKind.REFUSED_PAIRS, names[channel], observations.refused_audiences.get(channel), detail)
+    def create_finding(kind: ProblemKind, channel: int, edges: list[int], count: int | None, detail: str) -> Finding:
+        return Finding(
+            kind, names[channel], count, detail, scope=observations.create_node_scope(*edges, channel=channel)
+        )
+
+    for channel, edges in observations.refused_edges.items():
+        detail = f"at {len(edges)} edge{'s' * (len(edges) > 1)}"
+        yield create_finding(
+            ProblemKind.REFUSED_PAIRS, channel, edges, observations.refused_audiences.get(channel), detail
+        )
     for channel, edges, location in group_edges(observations.unserved_audiences):
         viewer_count = sum(observations.unserved_audiences[channel, edge] for edge in edges)
-        yield Finding(ProblemKind.UNSERVED_PAIRS, names[channel], viewer_count, location)
+        yield create_finding(ProblemKind.UNSERVED_PAIRS, channel, edges, viewer_count, location)
     for channel, edges, location in group_edges(list_late_pairs(reports)):
         viewer_count = sum(observations.late_audiences.get((channel, edge), 0) for edge in edges)
         delay_ms = max(reports[edge].late_delays_ms[channel] for edge in edges)
-        yield Finding(ProblemKind.DELAY, names[channel], viewer_count or None, f"{delay_ms} ms {location}")
+        yield create_finding(ProblemKind.DELAY, channel, edges, viewer_count or None, f"{delay_ms} ms {location}")
 
 
 def list_late_pairs(reports: Mapping[int, NodeReport]) -> list[Pair]:

@@ -1,10 +1,10 @@
 """The table of current problems, from which the cluster's overall state follows.
 
 A row is one kind of problem at one name, with its start time and its affected viewers. The leader saves the table in
-the epoch log whenever a row starts or ends, so start times survive restarts and changes of leader.
+the epoch log whenever a row starts or ends, so start times survive restarts and changes of leader. A row that
+ends becomes an entry of the timeline.
 """
 
-import zlib
 from collections.abc import Iterable, Set
 from datetime import UTC, datetime
 from enum import StrEnum
@@ -13,6 +13,8 @@ from typing import NamedTuple
 import msgspec
 
 from relaytree.controller.admin.names import format_name_list
+from relaytree.controller.admin.timeline.entry import Scope, TimelineEntry, find_largest_count
+from relaytree.controller.admin.timeline.store import Timeline, decode_entries, encode_entries
 
 
 class State(StrEnum):
@@ -77,6 +79,7 @@ class Finding(NamedTuple):
     viewer_count: int | None = None  # None: unknown.
     detail: str = ""
     state: State | None = None  # None: that of `kind`.
+    scope: Scope = Scope()  # For searches of the timeline.
 
 
 class ProblemRow(msgspec.Struct, frozen=True):
@@ -85,6 +88,9 @@ class ProblemRow(msgspec.Struct, frozen=True):
     start_time: datetime
     viewer_count: int | None
     detail: str
+
+    def format_label(self) -> str:
+        return f"{self.name} ({self.detail})" if self.detail else self.name
 
 
 class Problem(msgspec.Struct, frozen=True):
@@ -107,67 +113,102 @@ class Health(msgspec.Struct, frozen=True):
         return {row.name: row for problem in self.problems if problem.kind is kind for row in problem.rows}
 
 
-class _SavedRow(NamedTuple):
-    kind: str
-    name: str
-    start_time_s: int  # Unix time.
-    viewer_count: int | None
-
-
 class _ActiveRow(NamedTuple):
     finding: Finding
-    start_time_s: int  # The Unix time at which this process first found it.
+    entry: TimelineEntry  # All of this process's findings of the row.
     expiry_time_s: float  # Monotonic.
 
 
 class ProblemTable:
-    def __init__(self) -> None:
+    def __init__(self, timeline: Timeline) -> None:
+        self.timeline = timeline
         self.saved_data = b""  # The latest argument of `load_saved_rows`.
         self._rows: dict[_Key, _ActiveRow] = {}
-        self._ended_keys: Set[_Key] = frozenset()  # In the latest update.
+        self._ended_rows: dict[_Key, _ActiveRow] = {}  # In the latest update.
         self._saved_keys: Set[_Key] = frozenset()
-        self._inherited_rows: dict[_Key, _SavedRow] = {}  # The saved rows that are not known to have ended.
+        self._inherited_rows: dict[_Key, TimelineEntry] = {}  # The saved rows that are not known to have ended.
 
     def update_rows(self, findings: Iterable[Finding], now_s: float, unix_time_s: float) -> None:
         """`findings` are all that hold at the monotonic time `now_s`."""
         rows = {key: row for key, row in self._rows.items() if now_s < row.expiry_time_s}
         for finding in findings:
-            key = finding.kind, finding.name
-            start_time_s = self._rows[key].start_time_s if key in self._rows else int(unix_time_s)
-            rows[key] = _ActiveRow(finding, start_time_s, now_s + finding.kind.retention_s)
-        self._rows, self._ended_keys = rows, self._rows.keys() - rows.keys()
+            key, row = (finding.kind.value, finding.name), self._rows.get((finding.kind, finding.name))
+            if row is None or row.finding != finding:
+                state = (finding.state or finding.kind.state).value
+                entry = TimelineEntry(
+                    *key, int(unix_time_s), None, finding.scope, finding.detail, state, finding.viewer_count
+                )
+                entry = _merge_entries(row and row.entry, entry)
+            else:
+                entry = row.entry
+            rows[key] = _ActiveRow(finding, entry, now_s + finding.kind.retention_s)
+        self._rows, self._ended_rows = rows, {key: self._rows[key] for key in self._rows.keys() - rows.keys()}
 
-    def end_absent_rows(self, is_detection_complete: bool) -> None:
-        """On the leader: end the saved rows whose findings have ceased, and finally those that never had one."""
-        for key in self._inherited_rows.keys() - self._rows.keys() if is_detection_complete else self._ended_keys:
-            self._inherited_rows.pop(key, None)
+    def end_absent_rows(self, is_detection_complete: bool, unix_time_s: float) -> None:
+        """On the leader: end the rows whose findings have ceased, and finally the saved ones that never had one."""
+        entries = [
+            _merge_entries(self._inherited_rows.pop(key, None), row.entry) for key, row in self._ended_rows.items()
+        ]
+        if is_detection_complete:
+            entries += map(self._inherited_rows.pop, self._inherited_rows.keys() - self._rows.keys())
+        self.timeline.add_unsaved_entries(
+            msgspec.structs.replace(entry, end_time_s=max(entry.start_time_s, int(unix_time_s)))
+            for entry in sorted(entries, key=lambda entry: (entry.kind, entry.name))
+            if entry.kind != ProblemKind.NO_LEADER  # The entry of the change of leader has that period.
+        )
 
     def has_unsaved_changes(self) -> bool:
-        return self._rows.keys() | self._inherited_rows.keys() != self._saved_keys
+        return (
+            bool(self.timeline.unsaved_entries) or self._rows.keys() | self._inherited_rows.keys() != self._saved_keys
+        )
+
+    def list_entries(self) -> list[TimelineEntry]:
+        """Return the rows that are not known to have ended."""
+        inherited_rows = self._inherited_rows
+        rows = {key: _merge_entries(inherited_rows.get(key), row.entry) for key, row in self._rows.items()}
+        return list((inherited_rows | rows).values())
 
     def encode_rows(self) -> bytes:
-        rows = self._inherited_rows | {key: self._merge_inherited_row(key, row) for key, row in self._rows.items()}
-        return zlib.compress(msgspec.msgpack.encode(list(rows.values())), 1)
+        return encode_entries(self.list_entries())
 
     def load_saved_rows(self, data: bytes) -> None:
         """`data` is from `encode_rows`, or empty in the log of an earlier release."""
-        rows = msgspec.msgpack.decode(zlib.decompress(data), type=list[_SavedRow]) if data else []
-        self._inherited_rows = {(row.kind, row.name): row for row in rows}
-        self.saved_data, self._saved_keys = data, frozenset(self._inherited_rows)
+        rows = {(row.kind, row.name): row for row in decode_entries(data)}
+        ended_keys = {(entry.kind, entry.name) for entry in self.timeline.unsaved_entries}  # During the proposal.
+        self._inherited_rows = {key: row for key, row in rows.items() if key not in ended_keys}
+        self.saved_data, self._saved_keys = data, frozenset(rows)
+
+    def discard_unsaved_changes(self) -> None:
+        self.timeline.unsaved_entries = ()
+        self.load_saved_rows(self.saved_data)
 
     def get_health(self) -> Health:
         rows_by_kind: dict[ProblemKind, list[ProblemRow]] = {kind: [] for kind in ProblemKind}
-        for key, row in self._rows.items():  # A thread may call this, because `_rows` is replaced, never modified.
-            finding, (_, name, start_time_s, viewer_count) = row.finding, self._merge_inherited_row(key, row)
-            state, start_time = finding.state or finding.kind.state, datetime.fromtimestamp(start_time_s, UTC)
-            rows_by_kind[finding.kind].append(ProblemRow(name, state, start_time, viewer_count, finding.detail))
+        # A thread may call this, because `_rows` is replaced, never modified.
+        for key, (finding, entry, _) in self._rows.items():
+            inherited_row, viewer_count = self._inherited_rows.get(key), finding.viewer_count
+            if viewer_count is None and inherited_row is not None:
+                viewer_count = inherited_row.viewer_count
+            start_time = datetime.fromtimestamp((inherited_row or entry).start_time_s, UTC)
+            row = ProblemRow(
+                finding.name, finding.state or finding.kind.state, start_time, viewer_count, finding.detail
+            )
+            rows_by_kind[finding.kind].append(row)
         problems = _sort_problems(_create_problem(kind, rows) for kind, rows in rows_by_kind.items() if rows)
         return Health(problems[0].state if problems else State.HEALTHY, problems)
 
-    def _merge_inherited_row(self, key: _Key, active_row: _ActiveRow) -> _SavedRow:
-        finding, start_time_s, _ = active_row
-        row = self._inherited_rows.get(key) or _SavedRow(*key, start_time_s, None)
-        return row if finding.viewer_count is None else row._replace(viewer_count=finding.viewer_count)
+
+def _merge_entries(earlier: TimelineEntry | None, later: TimelineEntry) -> TimelineEntry:
+    """Return the first start time, the last detail, and the worst state, scope and number of viewers."""
+    if earlier is None:
+        return later
+    return msgspec.structs.replace(
+        later,
+        start_time_s=earlier.start_time_s,
+        scope=earlier.scope.merge(later.scope),
+        state=State.IMPAIRED.value if earlier.state == State.IMPAIRED else later.state,
+        viewer_count=find_largest_count((earlier.viewer_count, later.viewer_count)),
+    )
 
 
 def split_problems(problems: Iterable[Problem]) -> list[Problem]:
@@ -186,13 +227,12 @@ def _sort_problems(problems: Iterable[Problem]) -> list[Problem]:
 def _create_problem(kind: ProblemKind, rows: list[ProblemRow]) -> Problem:
     rows = sorted(rows, key=lambda row: row.name)
     viewer_counts = [row.viewer_count for row in rows if row.viewer_count is not None]
-    labels = (f"{row.name} ({row.detail})" if row.detail else row.name for row in rows)
     return Problem(
         kind=kind,
         state=max((row.state for row in rows), key=_get_severity),
         start_time=min(row.start_time for row in rows),
         viewer_count=sum(viewer_counts) if viewer_counts else None,
-        message=f"{kind.description}: {format_name_list(labels)}",
+        message=f"{kind.description}: {format_name_list(row.format_label() for row in rows)}",
         names=[row.name for row in rows],
         rows=rows,
     )

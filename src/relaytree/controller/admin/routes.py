@@ -30,6 +30,7 @@ from relaytree.controller.admin.explanation import explain_pair
 from relaytree.controller.admin.export import create_scenario_archive
 from relaytree.controller.admin.health import HealthMonitor
 from relaytree.controller.admin.live_demand import get_live_demand
+from relaytree.controller.admin.timeline.query import read_timeline
 from relaytree.controller.planner.credential_file import CredentialFile
 from relaytree.controller.planner.replica import PlannerReplica
 from relaytree.controller.planner.worker import WorkerState
@@ -72,6 +73,7 @@ class AdminApi:
     def add_routes(self, server: HttpServer) -> None:
         for method, path, handler in (
             ("GET", "/v1/cluster", self._get_cluster_status),
+            ("GET", "/v1/timeline", self._get_timeline),
             ("GET", "/v1/explanation", self._get_explanation),
             ("GET", "/v1/drains/{target:.+}", self._handle_drain),
             ("PUT", "/v1/drains/{target:.+}", self._handle_drain),
@@ -138,6 +140,11 @@ class AdminApi:
         return create_json_response(
             create_cluster_status(plan, self._replica, log_status, len(demand.channels), health)
         )
+
+    async def _get_timeline(self, request: web.Request) -> web.Response:
+        plan = await self._get_confirmed_plan()
+        self._health_monitor.evaluate_health()
+        return create_json_response(await read_timeline(self._billed_log.problems, plan.topology, request.query))
 
     async def _get_explanation(self, request: web.Request) -> web.Response:
         plan, demand = await self._get_plan_and_demand()

@@ -21,7 +21,7 @@ def list_targets(config: ClusterConfig, topology: Topology) -> list[dict[str, ob
     scheme = "https" if config.http_tls else "http"
     return [
         *(
-            _create_target(f"{scheme}://{endpoint.http_address}", endpoint.name, role, endpoint.site)
+            _create_target(config.get_http_url(endpoint), endpoint.name, role, endpoint.site)
             for role, endpoints in (("planner", config.planners), ("frontend", config.frontends))
             for endpoint in endpoints
         ),

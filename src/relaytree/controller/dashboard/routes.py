@@ -15,8 +15,10 @@ from relaytree.consensus.service import ReplicaService
 from relaytree.controller.admin.explanation import explain_pair
 from relaytree.controller.admin.health import SAMPLE_INTERVAL_S, HealthMonitor
 from relaytree.controller.admin.live_demand import get_live_demand
-from relaytree.controller.admin.names import find_channel, find_edge, list_edges
-from relaytree.controller.dashboard import view
+from relaytree.controller.admin.names import find_channel, find_edge, find_site, list_edges
+from relaytree.controller.admin.problems import Health, ProblemTable
+from relaytree.controller.admin.timeline.query import read_timeline
+from relaytree.controller.dashboard import problem_view, view
 from relaytree.controller.dashboard.history import History
 from relaytree.controller.planner.replica import RECOVERING_MESSAGE, PlannerReplica
 from relaytree.controller.planner.worker import WorkerState
@@ -25,8 +27,9 @@ from relaytree.controller.report_table import DemandRows
 from relaytree.model.errors import InputError
 from relaytree.model.plan import Plan
 from relaytree.model.topology import Topology
-from relaytree.pages.panels import Figure, Figures, Panel
+from relaytree.pages.panels import Panel, Table
 from relaytree.pages.rendering import render_template
+from relaytree.runtime.config import ClusterConfig
 from relaytree.runtime.http import HttpError, HttpServer
 
 _LOWER_BOUND_INTERVAL_S = 5.0
@@ -39,7 +42,19 @@ _CONTENT_SECURITY_POLICY = "default-src 'none'; connect-src *; media-src *; img-
 
 
 class Dashboard:
-    def __init__(self, replica: PlannerReplica, service: ReplicaService, health_monitor: HealthMonitor) -> None:
+    def __init__(
+        self,
+        name: str,
+        config: ClusterConfig,
+        replica: PlannerReplica,
+        service: ReplicaService,
+        health_monitor: HealthMonitor,
+        problems: ProblemTable,
+    ) -> None:
+        self._planner_urls = {
+            planner.name: config.get_dashboard_url(planner) for planner in config.planners if planner.name != name
+        }
+        self._problems = problems
         self._replica, self._service, self._health_monitor = replica, service, health_monitor
         self._history = History()
         self._lower_bound: float | None = None
@@ -63,9 +78,7 @@ class Dashboard:
     def _record_sample(self) -> None:
         saved = self._replica.saved
         if saved.plan is not None and self._service.get_status().role != "recovering":
-            self._history.record_losses(self._health_monitor.sampled_health or self._health_monitor.evaluate_health())
-            leader_name, delays = self._service.get_status().leader_name, self._health_monitor.delays
-            self._history.record_sample(saved.plan, saved.statistics, leader_name, delays, self._lower_bound)
+            self._history.record_sample(saved.plan, saved.statistics, self._health_monitor.delays, self._lower_bound)
 
     async def _update_lower_bound(self) -> None:
         while True:
@@ -108,9 +121,11 @@ class Dashboard:
             title="relaytree",
             panels=[],
             nonce=nonce,
-            channel_name=request.query.get("channel", ""),
+            query=request.query,
+            planner_urls=self._planner_urls,
+            site_names=[site.name for site in topology.sites],
+            node_names=[node.name for node in topology.nodes],
             channel_names=[channel.name for channel in topology.channels if not channel.is_removed],
-            edge_name=request.query.get("edge", ""),
             edge_urls={topology.nodes[edge].name: topology.nodes[edge].http_url or "" for edge in list_edges(topology)},
         )
         policy = f"{_CONTENT_SECURITY_POLICY}; script-src 'nonce-{nonce}'"
@@ -126,28 +141,40 @@ class Dashboard:
         health, leader_name = self._health_monitor.evaluate_health(), self._service.get_status().leader_name
         unprotected_pair_count = statistics.unprotected_pair_count if statistics else 0
         status_panel = view.create_status_panel(traffic, self._history, leader_name, unprotected_pair_count, health)
-        panels = [view.create_state_panel(health), status_panel, *view.create_drain_panels(traffic.plan)]
-        panels += self._create_channel_panels(traffic, request.query)
-        panels += view.create_trend_panels(self._history)
-        panels += [view.create_trunk_panel(traffic), *view.create_log_panels(traffic.plan, self._history)]
-        return web.Response(text=render_template("panels.html", panels=panels), content_type="text/html")
-
-    def _create_channel_panels(self, traffic: view.SiteTraffic, query: Mapping[str, str]) -> list[Panel]:
-        """Return the map and the path of the selected channel. An unknown name replaces only these with a message."""
-        plan, demand = traffic.plan, traffic.demand
-        if not plan.topology.channels:
-            return []
+        panels: list[Panel] = [problem_view.create_state_panel(health), status_panel]
+        panels += view.create_drain_panels(traffic.plan)
         try:
-            channel = int(np.argmax(traffic.viewer_counts.sum(axis=0)))
-            channel = find_channel(plan.topology, query["channel"]) if query.get("channel") else channel
-            edge = find_edge(plan.topology, query["edge"]) if query.get("edge") else None
+            panels += await self._create_selected_panels(traffic, health, request.query)
         except InputError as error:
-            return [Figures([Figure("Selection", str(error), is_alarming=True)])]
-        if edge is None:
-            return [view.create_map(traffic, channel)]
-        viewer_count = int(demand.viewer_counts[(demand.channels == channel) & (demand.edges == edge)].sum())
-        explanation = explain_pair(plan, channel, edge, viewer_count, plan.epoch, self._replica.get_reports())
-        return [view.create_path_panel(explanation), view.create_map(traffic, channel)]
+            panels.append(Table("Selection", ["error"], [[str(error)]], is_wide=True))
+        panels.append(view.create_epoch_panel(self._history))
+        page = await asyncio.to_thread(render_template, "panels.html", panels=panels)
+        return web.Response(text=page, content_type="text/html")
+
+    async def _create_selected_panels(
+        self, traffic: view.SiteTraffic, health: Health, query: Mapping[str, str]
+    ) -> list[Panel]:
+        plan, demand, topology = traffic.plan, traffic.demand, traffic.plan.topology
+        site = find_site(topology, query["site"]) if query.get("site") else None
+        channel = find_channel(topology, query["channel"]) if query.get("channel") else None
+        edge = find_edge(topology, query["edge"]) if query.get("edge") else None
+        timeline = await read_timeline(self._problems, topology, query)
+        panels: list[Panel] = [problem_view.create_timeline_panel(timeline, query)]
+        if topology.channels:
+            shown_channel = int(np.argmax(traffic.viewer_counts.sum(axis=0))) if channel is None else channel
+            if edge is not None:
+                viewer_count = int(
+                    demand.viewer_counts[(demand.channels == shown_channel) & (demand.edges == edge)].sum()
+                )
+                reports = self._replica.get_reports()
+                panels.append(
+                    view.create_path_panel(explain_pair(plan, shown_channel, edge, viewer_count, plan.epoch, reports))
+                )
+            if site is not None:
+                panels.append(problem_view.create_site_panel(plan, demand, health, site, shown_channel))
+            panels.append(view.create_map(traffic, shown_channel, site))
+        panels += view.create_trend_panels(self._history, timeline)
+        return [*panels, view.create_trunk_panel(traffic, site), problem_view.create_refusal_panel(plan, channel, site)]
 
 
 def _compute_lower_bound(_state: WorkerState, topology: Topology, demand: DemandRows) -> float:

@@ -1,20 +1,21 @@
 """The dashboard's panels."""
 
 import time
+from itertools import groupby
 from typing import Any
 
 import numpy as np
 from numpy.typing import NDArray
 
 from relaytree.controller.admin.explanation import Explanation
-from relaytree.controller.admin.problems import Health, ProblemKind, split_problems
+from relaytree.controller.admin.problems import Health, ProblemKind
+from relaytree.controller.admin.timeline.changes import list_drains
+from relaytree.controller.admin.timeline.query import TimelineReport
 from relaytree.controller.dashboard.history import History
 from relaytree.controller.report_table import DemandRows
 from relaytree.model.node_plan import NO_NODE, PRIMARY_SOURCE
 from relaytree.model.plan import Plan
-from relaytree.model.refusal import describe_refusal
 from relaytree.pages.panels import (
-    Banner,
     BarChart,
     Figure,
     Figures,
@@ -71,27 +72,10 @@ class SiteTraffic:
         return sums_kbps.reshape(site_count, site_count) / 1000
 
 
-def create_state_panel(health: Health) -> Banner:
-    problems = split_problems(health.problems)
-    rows = [(f"{problem.start_time:%Y-%m-%d %H:%M:%S}", problem.message, problem.viewer_count) for problem in problems]
-    return Banner(health.state, ["since, UTC", "problem", "viewers affected"], rows)
-
-
 def create_drain_panels(plan: Plan) -> list[Panel]:
-    """Return a panel if anything is drained. Its targets are written as the `undrain` command takes them."""
-    topology, directives = plan.topology, plan.directives
-    nodes = [topology.nodes[node] for node in directives.drained_nodes]
-    trunks = [
-        trunk
-        for trunk in directives.drained_trunks
-        if trunk < trunk[::-1] or trunk[::-1] not in directives.drained_trunks
-    ]
-    targets_by_kind = {
-        "sites": [f"site:{topology.sites[site].name}" for site in directives.drained_sites],
-        "nodes": [f"node:{node.name}" for node in nodes if node.site not in directives.drained_sites],
-        "trunks": [f"trunk:{topology.format_trunk(trunk)}" for trunk in trunks],
-    }
-    rows = [(kind, ", ".join(sorted(targets))) for kind, targets in targets_by_kind.items() if targets]
+    """Return a panel if anything is drained."""
+    groups = groupby(sorted(list_drains(plan)), lambda target: target.partition(":")[0])
+    rows = [(f"{kind}s", ", ".join(targets)) for kind, targets in groups]
     return [Table("Drained", ["kind", "targets"], rows, is_wide=True)] if rows else []
 
 
@@ -139,7 +123,7 @@ def create_status_panel(
     )
 
 
-def create_map(traffic: SiteTraffic, channel: int) -> SiteMap:
+def create_map(traffic: SiteTraffic, channel: int, selected_site: int | None) -> SiteMap:
     plan, topology = traffic.plan, traffic.plan.topology
     positions = project_coordinates([(site.latitude, site.longitude) for site in topology.sites])
     origin_site = traffic.node_sites[plan.get_active_origin(channel)]
@@ -148,7 +132,14 @@ def create_map(traffic: SiteTraffic, channel: int) -> SiteMap:
     return SiteMap(
         title=f"Tree of {topology.channels[channel].name} ({sum(viewer_counts):,} viewers)",
         sites=[
-            MapSite(site.name, positions[index], viewer_counts[index], index == origin_site, lost_counts[index])
+            MapSite(
+                site.name,
+                positions[index],
+                viewer_counts[index],
+                index == origin_site,
+                lost_counts[index],
+                index == selected_site,
+            )
             for index, site in enumerate(topology.sites)
         ],
         reserved_trunks=np.argwhere(np.triu(traffic.reserved_mbps + traffic.reserved_mbps.T)).tolist(),
@@ -157,20 +148,21 @@ def create_map(traffic: SiteTraffic, channel: int) -> SiteMap:
     )
 
 
-def create_trend_panels(history: History) -> list[Panel]:
+def create_trend_panels(history: History, timeline: TimelineReport) -> list[Panel]:
     now_s = time.time()
     times_s, bills, lower_bounds, p50_delays_ms, p99_delays_ms = zip(*history.samples, strict=True)
     offsets_s = [time_s - now_s for time_s in times_s]
-    markers = [(time_s - now_s, text) for time_s, text in history.faults if time_s >= times_s[0]]
+    starts = [(line.start_time.timestamp(), line.message) for line in timeline.lines]
+    markers = [(time_s - now_s, message) for time_s, message in starts if time_s >= times_s[0]]
     return [
         LineChart("Bill per month", offsets_s, {"bill": bills, "lower bound": lower_bounds}, markers),
         LineChart("Origin-to-edge delay, ms", offsets_s, {"p50": p50_delays_ms, "p99": p99_delays_ms}, markers),
     ]
 
 
-def create_trunk_panel(traffic: SiteTraffic) -> BarChart:
+def create_trunk_panel(traffic: SiteTraffic, site: int | None) -> BarChart:
     topology, rows = traffic.plan.topology, []
-    trunks = {trunk.sites: trunk for trunk in topology.trunks}
+    trunks = {trunk.sites: trunk for trunk in topology.trunks if site is None or site in trunk.sites}
     for key in sorted(trunks, key=lambda key: -traffic.reserved_mbps[key])[:_LISTED_ROW_COUNT]:
         traffic_mbps, reserved_mbps = traffic.traffic_mbps[key], traffic.reserved_mbps[key]
         note = " / ".join(map(format_number, (traffic_mbps, reserved_mbps, trunks[key].capacity_mbps)))
@@ -178,22 +170,12 @@ def create_trunk_panel(traffic: SiteTraffic) -> BarChart:
     return BarChart("Largest trunks: traffic / reserved / capacity, Mbit/s", ["traffic", "reserved headroom"], rows)
 
 
-def create_log_panels(plan: Plan, history: History) -> list[Panel]:
-    topology = plan.topology
+def create_epoch_panel(history: History) -> Table:
     epochs = [
         (_format_time(time_s), epoch, ", ".join(statistics.causes), statistics.moved_branch_count)
         for time_s, epoch, statistics in reversed(history.epochs)
     ]
-    faults = [(_format_time(time_s), text) for time_s, text in sorted(history.faults, reverse=True)]
-    refusals = [
-        (topology.channels[row[1]].name, topology.nodes[row[0]].name, describe_refusal(topology, *row).message)
-        for row in plan.refusals[:_LISTED_ROW_COUNT].tolist()
-    ]
-    return [
-        Table("Epochs, sampled each second", ["UTC", "epoch", "causes", "moved branches"], epochs),
-        Table("Faults", ["UTC", "change"], faults),
-        Table("Refusals", ["channel", "edge", "cause"], refusals),
-    ]
+    return Table("Epochs, sampled each second", ["UTC", "epoch", "causes", "moved branches"], epochs)
 
 
 def _format_time(time_s: float) -> str:

@@ -1,0 +1,1 @@
+"""The cluster's past problems and changes, which the epoch log replicates."""

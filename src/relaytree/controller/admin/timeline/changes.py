@@ -1,0 +1,137 @@
+"""The timeline's entries other than problems.
+
+Failovers and operator changes are the differences between successive epochs, so none that was saved can be missing.
+"""
+
+from collections.abc import Iterator, Mapping, Set
+from datetime import UTC, datetime
+from functools import partial
+from operator import attrgetter
+
+from relaytree.controller.admin.timeline.downstream import MAX_TRACED_RESOURCE_COUNT, add_downstream_sites
+from relaytree.controller.admin.timeline.entry import ChangeKind, Scope, TimelineEntry, create_node_scope, create_scope
+from relaytree.controller.admin.timeline.store import Publisher
+from relaytree.controller.admin.topology_changes import list_differences
+from relaytree.model.directives import AudienceEvent
+from relaytree.model.plan import Plan
+from relaytree.model.reports import NodeReport
+from relaytree.planning.topology_transition import compute_target_topology
+
+Change = tuple[ChangeKind, str, Scope, str]  # With the name and the detail.
+
+_get_operator_directives = attrgetter(
+    "drained_nodes", "drained_trunks", "drained_sites", "events", "capacity_change", "credentials"
+)
+
+
+def has_changes(previous: Plan, plan: Plan) -> bool:
+    """Return False for most of the epochs for which `list_epoch_changes` is empty. This is much faster."""
+    return (
+        plan.topology is not previous.topology
+        or plan.origin_assignments != previous.origin_assignments
+        or _get_operator_directives(plan.directives) != _get_operator_directives(previous.directives)
+    )
+
+
+def list_epoch_changes(previous: Plan, plan: Plan, time_s: float) -> list[TimelineEntry]:
+    checks = _find_topology_changes, _find_drains, partial(_find_events, time_s), _find_rotations, _find_failovers
+    return [_create_entry(change, time_s) for check in checks for change in check(previous, plan)]
+
+
+def list_publisher_changes(
+    plan: Plan, reports: Mapping[int, NodeReport], publishers: Set[Publisher], time_s: float
+) -> list[TimelineEntry]:
+    """`publishers` are those that the timeline shows as connected. An origin without a current report is skipped."""
+    channels, nodes = plan.topology.channels, plan.topology.nodes
+    origins = {node for node in reports.keys() - plan.lost_nodes if node < len(nodes) and nodes[node].role == "origin"}
+    connected = {
+        (channel, origin)
+        for origin in origins
+        for channel in (*reports[origin].published_channels, *reports[origin].stalled_channels)
+        if channel < len(channels)
+    }
+    changes = [
+        (kind, channels[channel].name, create_scope(channel, [origin]), f"at {nodes[origin].name}")
+        for kind, changed_publishers in (
+            (ChangeKind.PUBLISHER_DISCONNECTED, publishers - connected),
+            (ChangeKind.PUBLISHER_CONNECTED, connected - publishers),
+        )
+        for channel, origin in sorted(changed_publishers)
+        if origin in origins
+    ]
+    return [_create_entry(change, time_s) for change in changes]
+
+
+def list_drains(plan: Plan) -> dict[str, Scope]:
+    """The keys are written as the `undrain` command takes them."""
+    topology, directives = plan.topology, plan.directives
+    nodes = [node for node in directives.drained_nodes if topology.nodes[node].site not in directives.drained_sites]
+    trunks = [
+        trunk
+        for trunk in directives.drained_trunks
+        if trunk < trunk[::-1] or trunk[::-1] not in directives.drained_trunks
+    ]
+    return {
+        **{f"site:{topology.sites[site].name}": create_scope(sites=[site]) for site in directives.drained_sites},
+        **{f"node:{topology.nodes[node].name}": create_node_scope(topology, [node]) for node in nodes},
+        **{f"trunk:{topology.format_trunk(trunk)}": create_scope(sites=trunk) for trunk in trunks},
+    }
+
+
+def _create_entry(change: Change, time_s: float) -> TimelineEntry:
+    kind, name, scope, detail = change
+    return TimelineEntry(kind.value, name, int(time_s), int(time_s), scope, detail)
+
+
+def _find_topology_changes(previous: Plan, plan: Plan) -> Iterator[Change]:
+    if plan.topology is previous.topology and plan.directives.capacity_change == previous.directives.capacity_change:
+        return
+    old, new = compute_target_topology(previous), compute_target_topology(plan)
+    scopes = {
+        **{("site", site.name): create_scope(sites=[index]) for index, site in enumerate(new.sites)},
+        **{("node", node.name): create_node_scope(new, [index]) for index, node in enumerate(new.nodes)},
+        **{("channel", channel.name): Scope(index) for index, channel in enumerate(new.channels)},
+    }
+    for difference in list_differences(old, new):
+        scope = scopes.get((difference.kind, difference.name), Scope())
+        detail = f"{difference.action} {difference.kind}" + (f": {difference.details}" if difference.details else "")
+        yield ChangeKind.APPLY, difference.name, scope, detail
+
+
+def _find_drains(previous: Plan, plan: Plan) -> Iterator[Change]:
+    old, new = list_drains(previous), list_drains(plan)
+    for target in sorted(targets := new.keys() - old.keys()):
+        is_traced = len(targets) <= MAX_TRACED_RESOURCE_COUNT
+        yield ChangeKind.DRAIN, target, add_downstream_sites(previous, new[target]) if is_traced else Scope(), ""
+    for target in sorted(old.keys() - new.keys()):
+        if not (old[target].nodes and old[target].nodes <= plan.directives.drained_nodes):  # Its site's drain has it.
+            yield ChangeKind.UNDRAIN, target, old[target], ""
+
+
+def _find_events(time_s: float, previous: Plan, plan: Plan) -> Iterator[Change]:
+    def describe_event(event: AudienceEvent) -> str:
+        start, end = (datetime.fromtimestamp(value_s, UTC) for value_s in (event.start_time_s, event.end_time_s))
+        return f"{event.viewer_count:,} viewers from {start:%FT%TZ} to {end:%FT%TZ}"
+
+    old = {event.name: event for event in previous.directives.events}
+    for event in plan.directives.events:
+        old_event, detail = old.pop(event.name, None), describe_event(event)
+        if old_event is None or (old_event.channel, describe_event(old_event)) != (event.channel, detail):
+            yield ChangeKind.EVENT, event.name, Scope(event.channel), detail
+    for event in old.values():
+        if event.end_time_s > time_s:
+            yield ChangeKind.EVENT, event.name, Scope(event.channel), "removed"
+
+
+def _find_rotations(previous: Plan, plan: Plan) -> Iterator[Change]:
+    old, new = ({(item.kind, item.version) for item in side.directives.credentials} for side in (previous, plan))
+    for kind in sorted({kind for kind, version in new - old if version}):
+        yield ChangeKind.TOKEN_ROTATION, kind, Scope(), ""
+
+
+def _find_failovers(previous: Plan, plan: Plan) -> Iterator[Change]:
+    for index, channel in enumerate(plan.topology.channels[: len(previous.topology.channels)]):
+        origins = previous.get_active_origin(index), plan.get_active_origin(index)
+        if origins[0] != origins[1] and not channel.is_removed:
+            detail = " -> ".join(plan.topology.nodes[node].name for node in origins)
+            yield ChangeKind.FAILOVER, channel.name, create_scope(index, origins), detail
