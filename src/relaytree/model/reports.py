@@ -73,6 +73,8 @@ class NodeReport(msgspec.Struct, omit_defaults=True, tag=True, gc=False):
     published_channels: list[int] = []
     # Origins only: the other channels whose publisher is connected, and has not been idle for long enough to be absent.
     stalled_channels: tuple[int, ...] = ()
+    # Origins only: a list of `InputHealth` in MessagePack, which only the operator's calls decode.
+    input_health: bytes = b""
     # Set by a planner whose log has skipped `epoch`.
     is_epoch_lost: bool = False
     # Origins only: the predecessor's last frame, by channel with a running switchover from or to the node.

@@ -5,6 +5,7 @@ import time
 from collections.abc import AsyncIterator, Iterator
 from contextlib import asynccontextmanager
 from functools import partial
+from pathlib import Path
 
 import msgspec
 from aiohttp import web
@@ -16,6 +17,8 @@ from relaytree.model.refusal import Refusal
 from relaytree.model.reports import NodeReport
 from relaytree.node.control.peers import PeerService
 from relaytree.node.final_answers import check_missed_revocation, confirm_error
+from relaytree.node.ingest.listeners.service import InputListeners
+from relaytree.node.ingest.listeners.srt import SrtSettings
 from relaytree.node.ingest.publishing import PublishingService
 from relaytree.node.interface import DataPlane
 from relaytree.node.output.hls.service import HlsService
@@ -26,7 +29,7 @@ from relaytree.node.recent_failures import RecentFailures
 from relaytree.node.requests import get_drain_reason, get_unready_reason
 from relaytree.node.workers.pool import WorkerPool
 from relaytree.runtime.authorization import Authorizer, Permission
-from relaytree.runtime.config import ClusterConfig, ProcessOptions, load_process_config
+from relaytree.runtime.config import ClusterConfig, ProcessOptions, get_process_directory, load_process_config
 from relaytree.runtime.confirmations import EpochConfirmations
 from relaytree.runtime.http import HttpError, HttpServer, create_json_response
 from relaytree.runtime.limits import count_available_cpus
@@ -47,6 +50,7 @@ class NodeApi:
         check_token = partial(check_missed_revocation, self.confirmations, server.was_token_revoked)
         self._publishing = publishing = PublishingService(data_plane, check_token)
         self.schedule_switchover = publishing.schedule_switchover
+        self._listeners: InputListeners | None = None
         pool.create_protocol = self._create_protocol = partial(StreamProtocol, server, self._open_stream)
         pool.requests.record_work = data_plane.record_deferrable_work
         self._recent_failures = RecentFailures()
@@ -72,6 +76,15 @@ class NodeApi:
         end_counts = subscriptions.counters.end_counts
         server.metrics.add_labeled_counter("viewer_ends", "Streams that the edge ended.", "reason", lambda: end_counts)
 
+    def open_inputs(self, process_directory: Path, requires_encryption: bool) -> None:
+        """On an origin: listen on its channels' input URLs from now on."""
+        authorize_token = self._server.authorize_token
+        settings = SrtSettings(
+            lambda token, name: authorize_token(token, "publish", name), process_directory, requires_encryption
+        )
+        self._listeners = InputListeners(self._data_plane.plan, self._publishing, settings)
+        self._server.metrics.add_source(self._publishing.monitor.collect_metrics)
+
     def take_delay_histogram(self) -> list[int]:
         """Return the frame counts per bucket of `model.delay_histogram` since the previous call."""
         previous_counts = self._reported_delay_counts
@@ -87,11 +100,14 @@ class NodeApi:
         report.viewer_shortage = self._subscriptions.capacity.find_shortage()
         self._recent_failures.record_stalls(self._publishing.publications)
         self._recent_failures.complete_report(report)
+        report.input_health = self._publishing.monitor.encode_report()
 
     def close_streams(self) -> None:
         refusal = Refusal("shutdown", f"{self._data_plane.plan.name} is stopping")
         self._subscriptions.close_all(refusal)
         self._publishing.close_all(refusal)
+        if self._listeners is not None:
+            self._listeners.close()
         self._hls.close()
         self._retries.close()
 
@@ -200,6 +216,8 @@ async def serve_api(
     api = NodeApi(data_plane, server, pool, peers)
     try:
         await server.start_for_process(config, options, pool.start_listening if is_edge else None)
+        if not is_edge:
+            api.open_inputs(get_process_directory(options.config_directory, options.name), config.http_tls)
         yield api
     finally:
         api.close_streams()

@@ -338,7 +338,7 @@ class HttpServer:
 
     def encode_error(self, error: Exception) -> tuple[int, dict[str, str], bytes]:
         """Count `error`, and return the status, the headers and the body of its response."""
-        status, reason, message = _describe_error(error)
+        status, reason, message = describe_error(error)
         self._error_counts[reason] += 1
         headers = {"Content-Type": "application/json"}
         if status == 401:
@@ -399,7 +399,7 @@ class HttpServer:
         try:
             return await handler(request)
         except (*HANDLER_ERRORS, web.RequestPayloadError, HttpProcessingError) as error:
-            status, reason, message = _describe_error(error)
+            status, reason, message = describe_error(error)
             has_epoch = not isinstance(error.__cause__, UnknownCredentialsError)
         except web.HTTPError as error:
             status, reason = error.status, error.reason.lower().replace(" ", "_")
@@ -481,7 +481,7 @@ async def _pace_request(pacer: RequestPacer, verification_duration_s: float) -> 
     return True
 
 
-def _describe_error(error: Exception) -> tuple[int, str, str]:
+def describe_error(error: Exception) -> tuple[int, str, str]:
     """Return the status, the reason and the message."""
     if isinstance(error, HttpError):
         return error.status, error.reason, error.message

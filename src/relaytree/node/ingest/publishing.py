@@ -1,4 +1,4 @@
-"""Publishers' requests: PUT frames and PUT stream.ts."""
+"""An origin's publishers: the requests PUT frames and PUT stream.ts, and the senders at its input URLs."""
 
 import asyncio
 import math
@@ -6,19 +6,23 @@ import socket
 import struct
 import time
 from collections.abc import Callable, Coroutine
+from contextlib import ExitStack
 from functools import partial
-from typing import Any, cast, get_args
+from typing import Any, NamedTuple, cast, get_args
 
 import msgspec
 from aiohttp import hdrs, web
 
 from relaytree.model.errors import InputError
+from relaytree.model.input_health import InputState
 from relaytree.model.node_plan import StaleIndexes
 from relaytree.model.refusal import Refusal
 from relaytree.model.sizing import compute_envelope
-from relaytree.node.ingest.channel_input import ChannelInput, Role
+from relaytree.node.ingest.channel_input import ChannelInput, Publisher, Role
 from relaytree.node.ingest.hls_numbering import Program
+from relaytree.node.ingest.input_monitor import InputMonitor
 from relaytree.node.ingest.mpegts import TransportStreamSegmenter
+from relaytree.node.ingest.mpegts_packets import PACKET_SIZE
 from relaytree.node.ingest.mpegts_tables import VERSION_COUNT, TableVersions
 from relaytree.node.ingest.partial_uploads import FeedBody, PartialUploads, parse_range_start
 from relaytree.node.ingest.publication import (
@@ -29,10 +33,10 @@ from relaytree.node.ingest.publication import (
     TransportStreamBodyParser,
 )
 from relaytree.node.ingest.stream_meter import InitialDescriptors, StreamMeter
-from relaytree.node.interface import DataPlane
-from relaytree.node.requests import resolve_channel
+from relaytree.node.interface import DataPlane, FrameSource
+from relaytree.node.requests import get_unready_reason, resolve_channel
 from relaytree.node.timing import CHECK_INTERVAL_S
-from relaytree.runtime.http import HttpError, create_json_response, read_token
+from relaytree.runtime.http import HANDLER_ERRORS, HttpError, create_json_response, describe_error, read_token
 from relaytree.runtime.request_bodies import feed_request_body
 
 _TIMER_RESOLUTION_S = 0.002
@@ -42,12 +46,21 @@ _TCP_INFO_SEND_AGE = struct.Struct("=44xI")  # tcpi_last_data_sent, which starts
 CheckToken = Callable[[str, Callable[[HttpError], None]], Coroutine[None, None, None]]
 
 
+class Sender(NamedTuple):
+    protocol: str
+    address: str | None
+    token: str | None  # None: the input URL permits its address.
+    start_time_s: float  # When it connected, on the monotonic clock.
+
+
 class PublishingService:
     def __init__(self, data_plane: DataPlane, check_token: CheckToken) -> None:
         self.publications: dict[tuple[int, Role], Publication] = {}
         # The publishers that replace an entry of `publications` with their first frame, or when it ends.
         self._replacements: dict[tuple[int, Role], Publication] = {}
         self._data_plane, self._check_token = data_plane, check_token
+        self.monitor = InputMonitor(data_plane.plan, self._get_input_state)
+        self._stall_times_s: dict[Publisher, float] = {}  # The time of the frame before each one's latest stall.
         self._inputs: dict[int, ChannelInput] = {}
         self._programs: dict[str, Program] = {}
         self._initial_descriptors = InitialDescriptors()
@@ -63,6 +76,23 @@ class PublishingService:
 
     async def put_transport_stream(self, request: web.Request) -> web.Response:
         return await self._serve_request(request, is_transport_stream=True)
+
+    async def serve_listener_stream(self, channel_name: str, role: Role, sender: Sender, feed_body: FeedBody) -> None:
+        """Publish MPEG-TS whose chunks need not wait for the rest of a picture. Raise a request's errors."""
+        channel = resolve_channel(self._data_plane, channel_name)
+        if (error := self._check_origin(channel)) is not None:
+            raise error
+        await self._serve_publisher(channel, role, sender, self._create_segmenter(channel), feed_body)
+
+    def can_start_publisher(self, channel_name: str, may_replace: bool) -> bool:
+        """For a main publisher that cannot be told of a rejection."""
+        channel = self._data_plane.plan.channel_indexes[channel_name]
+        is_free = self._get_input_state(channel, "main") not in ("active", "standby")
+        is_free &= (channel, "main") not in self._replacements
+        return get_unready_reason(self._data_plane) is None and (may_replace or is_free)
+
+    def is_origin(self, channel: int) -> bool:
+        return self._check_origin(channel) is None
 
     def close_all(self, refusal: Refusal) -> None:
         for publication in (*self.publications.values(), *self._replacements.values()):
@@ -90,53 +120,72 @@ class PublishingService:
 
     async def _serve_request(self, request: web.Request, is_transport_stream: bool) -> web.Response:
         channel = resolve_channel(self._data_plane, request.match_info["channel"])
-        role = _parse_role(request)
+        role = parse_role(request.query.get("role", "main"))
         if (error := self._check_origin(channel)) is not None:
             raise error
         if not request.body_exists and request.content_length is None:
             raise HttpError(411, "length_required", "expected Transfer-Encoding: chunked, or a Content-Length")
         if request.content.at_eof():
             return create_json_response({"frame_count": 0, "last_sequence": None})
-        serve_body = partial(self._serve_publisher, request, channel, role, is_transport_stream)
+        serve_body = partial(self._serve_body, request, channel, role, is_transport_stream)
         if (offset := parse_range_start(request)) is None:
             return await serve_body(partial(feed_request_body, request))
         target = channel, request.raw_path, request.headers.get(hdrs.AUTHORIZATION)
         await self._partial_uploads.append_body(target, offset, request.content.readany, serve_body)
         return create_json_response({})
 
-    async def _serve_publisher(
+    async def _serve_body(
         self, request: web.Request, channel: int, role: Role, is_transport_stream: bool, feed_body: FeedBody
     ) -> web.Response:
+        token = read_token(request.headers.get(hdrs.AUTHORIZATION, ""), request.rel_url)
+        sender = Sender("http", request.remote, token, _read_earliest_request_time_s(request))
+        segmenter = self._select_segmenter(request, channel, role) if is_transport_stream else None
+        source = await self._serve_publisher(channel, role, sender, segmenter, feed_body)
+        while source.waiting_count:
+            await asyncio.sleep(CHECK_INTERVAL_S)
+        return create_json_response({"frame_count": source.numbered_count, "last_sequence": source.last_sequence})
+
+    async def _serve_publisher(
+        self, channel: int, role: Role, sender: Sender, segmenter: TransportStreamSegmenter | None, feed_body: FeedBody
+    ) -> FrameSource:
+        """Without `segmenter`, the body consists of records."""
         plan = self._data_plane.plan
         if channel not in self._inputs:
             self._inputs[channel] = ChannelInput(self._data_plane, channel, self._programs)
         channel_input, definition = self._inputs[channel], plan.directory.channels[channel]
         descriptor = self._initial_descriptors.select_descriptor(channel, definition, plan.get_descriptor(channel))
         meter = StreamMeter(definition, descriptor)
-        publication = Publication(channel_input, role, meter, is_transport_stream)
-        publication.source.start_time_s = _read_earliest_request_time_s(request)
+        publication = Publication(channel_input, role, meter, is_transport_stream=segmenter is not None)
+        publication.source.start_time_s = sender.start_time_s
         self._abort_replacement(channel, role, _create_replaced_error(definition.name))
         self._replacements[channel, role], replaced = publication, self.publications.get((channel, role))
         publication.first_frame_callback = partial(self._start_publication, channel, role)
-        token = read_token(request.headers.get(hdrs.AUTHORIZATION, ""), request.rel_url)
-        token_check = asyncio.create_task(self._check_token(token, publication.abort))
+        monitored, resources = self.monitor.get_input(channel, role), ExitStack()
+        monitored.protocol, monitored.sender = sender.protocol, sender.address
+        resources.enter_context(monitored.track_counts(partial(_get_counts, publication, segmenter)))
+        if sender.token is not None:
+            resources.callback(asyncio.create_task(self._check_token(sender.token, publication.abort)).cancel)
         try:
             async with publication.timeout:
                 # An encoder can take seconds until its first frame, and that silence would cause a takeover.
                 has_standby = definition.backup_origin is not None or len(channel_input.publishers) > 1
                 if not has_standby or replaced is None or not channel_input.is_sending(replaced, time.monotonic()):
                     self._start_publication(channel, role)
-                if is_transport_stream:
-                    segmenter = self._select_segmenter(request, channel, role)
-                    await _read_body(feed_body, TransportStreamBodyParser(publication, segmenter, self._segment_timer))
-                else:
+                if segmenter is None:
                     await _read_body(feed_body, RecordBodyParser(publication))
-        except TimeoutError:
-            if publication.error is None:
+                else:
+                    parser = TransportStreamBodyParser(publication, segmenter, self._segment_timer)
+                    await _read_body(feed_body, parser, None if sender.protocol == "http" else parser.close_segment)
+        except (TimeoutError, *HANDLER_ERRORS) as cause:
+            error = publication.error if isinstance(cause, TimeoutError) else cause
+            if error is None:
                 raise
-            raise publication.error from None
+            if (description := describe_error(error))[1] != "replaced":
+                monitored.record_rejection(f"{sender.address}: {description[2]}")
+            raise error from error.__cause__
         finally:
-            token_check.cancel()
+            resources.close()
+            self._stall_times_s.pop(publication, None)
             if self._replacements.get((channel, role)) is publication:
                 del self._replacements[channel, role]
             elif self.publications.get((channel, role)) is publication:
@@ -146,23 +195,30 @@ class PublishingService:
                     if channel_input.is_published(publication):
                         channel_input.end_stream()
                 self._update_input(channel)
-        source = publication.source
-        while source.waiting_count:
-            await asyncio.sleep(CHECK_INTERVAL_S)
-        return create_json_response({"frame_count": source.numbered_count, "last_sequence": source.last_sequence})
+        return publication.source
 
     def _select_segmenter(self, request: web.Request, channel: int, role: Role) -> TransportStreamSegmenter:
         """The first part of a partial upload has no Content-Range, but the tables and the parameter sets."""
         size_bytes, segmenter = self._first_parts.pop((channel, role), (None, None))
         if segmenter is not None and size_bytes == parse_range_start(request):
             return segmenter
-        # The two origins of a channel do not know each other's tables, so they use different version numbers.
-        plan, versions = self._data_plane.plan, self._table_versions.setdefault(channel, TableVersions())
-        versions.offset = VERSION_COUNT // 2 if plan.index == plan.directory.channels[channel].backup_origin else 0
-        segmenter = TransportStreamSegmenter(time.monotonic, versions)
+        segmenter = self._create_segmenter(channel)
         if request.content_length:
             self._first_parts[channel, role] = request.content_length, segmenter
         return segmenter
+
+    def _create_segmenter(self, channel: int) -> TransportStreamSegmenter:
+        # The two origins of a channel do not know each other's tables, so they use different version numbers.
+        plan, versions = self._data_plane.plan, self._table_versions.setdefault(channel, TableVersions())
+        versions.offset = VERSION_COUNT // 2 if plan.index == plan.directory.channels[channel].backup_origin else 0
+        return TransportStreamSegmenter(time.monotonic, versions)
+
+    def _get_input_state(self, channel: int, role: Role) -> InputState | None:
+        if (publication := self.publications.get((channel, role))) is None:
+            return "absent" if self.is_origin(channel) else None
+        if not self._inputs[channel].is_sending(publication, time.monotonic()):
+            return "stalled"
+        return "active" if self._inputs[channel].is_published(publication) else "standby"
 
     def _update_idle_inputs(self) -> None:
         """Without a publisher, no timer would notice that a channel's declaration has changed."""
@@ -185,6 +241,7 @@ class PublishingService:
             publication.abort(error)
 
     def _discard_channels(self, stale: StaleIndexes) -> None:
+        self.monitor.discard_channels(stale.channels)
         for channel in stale.channels.keys() & self._inputs.keys():
             self._table_versions.pop(channel, None)
             for role in get_args(Role):
@@ -214,6 +271,11 @@ class PublishingService:
                 self.publications[channel, role].abort(error)
                 self._abort_replacement(channel, role, error)
         channel_input.update_state(now_s)
+        for role, publisher in channel_input.publishers.items():  # The timer expires when a publisher is overdue.
+            is_stalled = publisher.frame_count and not channel_input.is_sending(publisher, now_s)
+            if is_stalled and self._stall_times_s.get(publisher) != publisher.frame_time_s:
+                self._stall_times_s[publisher] = publisher.frame_time_s
+                self.monitor.get_input(channel, role).counts["stalls"] += 1
         if (timer := self._timers.pop(channel, None)) is not None:
             timer.cancel()
         if channel_input.deadline_s < math.inf:
@@ -234,16 +296,28 @@ def _create_replaced_error(channel_name: str) -> HttpError:
     return HttpError(409, "replaced", f"a new publisher of {channel_name} has connected")
 
 
-def _parse_role(request: web.Request) -> Role:
-    role = request.query.get("role", "main")
+def parse_role(role: str) -> Role:
     if role not in get_args(Role):
         raise InputError(f"role={role[:40]!r}; expected {' or '.join(get_args(Role))}")
     return cast(Role, role)
 
 
-async def _read_body(feed_body: FeedBody, parser: BodyParser[Any]) -> None:
+def _get_counts(publication: Publication, segmenter: TransportStreamSegmenter | None) -> dict[str, int]:
+    if segmenter is None:
+        return {"bytes": publication.size_bytes}
+    counts = segmenter.get_health_counts()
+    counts["bytes"] = counts.pop("packets") * PACKET_SIZE
+    return counts
+
+
+async def _read_body(feed_body: FeedBody, parser: BodyParser[Any], end_chunk: Callable[[], None] | None = None) -> None:
+    def receive_whole_chunk(chunk: bytes) -> bool:
+        if (is_published := parser.receive_chunk(chunk)) and end_chunk is not None:
+            end_chunk()
+        return is_published
+
     try:
-        while await feed_body(parser.receive_chunk):
+        while await feed_body(parser.receive_chunk if end_chunk is None else receive_whole_chunk):
             await asyncio.sleep(0)
             while not parser.publish_frames():
                 await asyncio.sleep(0)

@@ -1,0 +1,83 @@
+"""A channel's UDP or RTP input. A sender is its publisher from its first datagram until it is silent or replaced."""
+
+import asyncio
+import math
+import time
+
+from relaytree.model.addresses import join_address
+from relaytree.model.input_urls import InputUrl
+from relaytree.node.ingest.channel_input import PUBLISHER_IDLE_TIMEOUT_S
+from relaytree.node.ingest.listeners.datagram_order import DatagramOrder
+from relaytree.node.ingest.listeners.datagram_reader import UNLOCKED, SocketInput
+from relaytree.node.ingest.listeners.picture_buffer import PictureBuffer
+from relaytree.node.ingest.listeners.sessions import Session
+from relaytree.node.ingest.listeners.udp_sockets import (
+    decode_socket_address,
+    open_udp_socket,
+    read_drop_count,
+    restrict_sender,
+)
+from relaytree.node.ingest.publishing import PublishingService, Sender
+
+# A sender cannot be told of a rejection. Its datagrams are discarded for this long, and then start a new publisher.
+REJECTION_PAUSE_S = 1.0
+
+
+class UdpListener:
+    def __init__(self, publishing: PublishingService, channel_name: str, url: InputUrl) -> None:
+        self._publishing, self._channel_name, self._url = publishing, channel_name, url
+        self._socket, self._order, self._buffer = open_udp_socket(url), DatagramOrder(), PictureBuffer()
+        self.state = SocketInput(
+            self._socket.fileno(), url.protocol == "rtp", self._order.address, self._buffer.address
+        )
+        self._session: Session | None = None
+        self._session_number = self._locked_number = UNLOCKED
+        self._idle_timer: asyncio.TimerHandle | None = None
+        self._restart_time_s = -math.inf
+
+    def get_counts(self) -> dict[str, int]:
+        rejected_count = self.state.rejected_count + read_drop_count(self._socket)
+        return self._order.get_counts() | {"rejected_datagrams": rejected_count}
+
+    def handle_event(self, chunk_size: int, session_number: int) -> None:
+        """Take an event of `DatagramReader.read_sockets`."""
+        if session_number != self._locked_number:
+            self._change_lock(session_number)
+        if chunk_size and (session := self._session or self._start_session()) is not None:
+            session.push_chunk(self._buffer.data[:chunk_size].tobytes())
+
+    def close(self) -> None:
+        self._socket.close()
+        if self._session is not None:
+            self._session.end_stream()
+
+    def _change_lock(self, number: int) -> None:
+        """While a sender is locked, the kernel also discards the datagrams of other ports at its address."""
+        if self._locked_number != UNLOCKED and self._session is not None:
+            loop = asyncio.get_running_loop()
+            self._idle_timer = loop.call_later(PUBLISHER_IDLE_TIMEOUT_S, self._session.end_stream)
+        self._locked_number = number
+        if number == UNLOCKED:
+            restrict_sender(self._socket, self._url.source)
+            return
+        restrict_sender(self._socket, *decode_socket_address(bytes(self.state.sender)))
+        if number != self._session_number:  # Its publisher replaces that of the previous session.
+            self._session_number, self._session, self._restart_time_s = number, None, -math.inf
+        elif self._idle_timer is not None:
+            self._idle_timer.cancel()
+
+    def _start_session(self) -> Session | None:
+        """A new sender replaces an HTTP publisher. One that was itself replaced waits until that has stopped."""
+        now_s, is_new = time.monotonic(), self._restart_time_s == -math.inf
+        if now_s < self._restart_time_s or not self._publishing.can_start_publisher(self._channel_name, is_new):
+            return None
+        address, port = decode_socket_address(bytes(self.state.sender))
+        sender = Sender(self._url.protocol, join_address(str(address), port), None, now_s)
+        self._session = Session(self._publishing, self._channel_name, "main", sender)
+        self._session.task.add_done_callback(self._handle_session_end)
+        return self._session
+
+    def _handle_session_end(self, task: "asyncio.Task[None]") -> None:
+        if self._session is not None and self._session.task is task:
+            pause_s = REJECTION_PAUSE_S if self._locked_number != UNLOCKED else -math.inf
+            self._session, self._restart_time_s = None, time.monotonic() + pause_s

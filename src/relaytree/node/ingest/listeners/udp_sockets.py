@@ -1,0 +1,98 @@
+"""The UDP socket of an input URL. The kernel discards other senders' datagrams before they take any buffer space."""
+
+import ctypes
+import socket
+import struct
+from ipaddress import ip_address
+
+from relaytree.model.input_urls import InputUrl, IpAddress
+
+# A keyframe of an encoder that does not pace arrives at once. The kernel limits this to net.core.rmem_max.
+RECEIVE_BUFFER_BYTES = 4 << 20
+
+_SO_ATTACH_FILTER, _SO_MEMINFO, _MCAST_JOIN_SOURCE_GROUP = 26, 55, 46
+_DROP_COUNT = struct.Struct("=32xI")  # SK_MEMINFO_DROPS
+_GROUP_SOURCE_REQUEST = struct.Struct("=I4x128s128s")
+# Classic BPF. Offset 0 is the UDP header.
+_INSTRUCTION = struct.Struct("=HBBI")
+_LOAD_WORD, _LOAD_HALF_WORD, _JUMP_IF_EQUAL, _RETURN = 0x20, 0x28, 0x15, 0x06
+_IP_HEADER_OFFSET = (1 << 32) - 0x10_0000
+_SOURCE_ADDRESS_OFFSETS = {4: 12, 6: 8}
+
+
+def open_udp_socket(url: InputUrl) -> socket.socket:
+    udp_socket = _create_socket(url.host)
+    try:
+        udp_socket.setsockopt(socket.SOL_SOCKET, socket.SO_RCVBUF, RECEIVE_BUFFER_BYTES)
+        udp_socket.setsockopt(socket.SOL_SOCKET, socket.SO_REUSEADDR, url.host.is_multicast)
+        if url.host.version == 6:
+            udp_socket.setsockopt(socket.IPPROTO_IPV6, socket.IPV6_V6ONLY, True)
+        restrict_sender(udp_socket, url.source)
+        if url.host.is_multicast:
+            _join_group(udp_socket, url)
+        else:
+            udp_socket.bind((str(url.host), url.port))
+    except OSError:
+        udp_socket.close()
+        raise
+    return udp_socket
+
+
+def restrict_sender(udp_socket: socket.socket, address: IpAddress | None, port: int | None = None) -> None:
+    """Accept datagrams only from `address` and `port`. None permits any."""
+    comparisons = [] if port is None else [(_LOAD_HALF_WORD, 0, port)]
+    if address is not None:
+        offset = _IP_HEADER_OFFSET + _SOURCE_ADDRESS_OFFSETS[address.version]
+        words = struct.iter_unpack("!I", address.packed)
+        comparisons += [(_LOAD_WORD, offset + 4 * index, word) for index, (word,) in enumerate(words)]
+    instructions: list[tuple[int, int, int, int]] = []
+    for load, offset, value in comparisons:
+        instructions += (load, 0, 0, offset), (_JUMP_IF_EQUAL, 1, 0, value), (_RETURN, 0, 0, 0)
+    instructions.append((_RETURN, 0, 0, 0xFFFF_FFFF))
+    program = ctypes.create_string_buffer(b"".join(_INSTRUCTION.pack(*fields) for fields in instructions))
+    description = struct.pack("HP", len(instructions), ctypes.addressof(program))
+    udp_socket.setsockopt(socket.SOL_SOCKET, _SO_ATTACH_FILTER, description)
+
+
+def read_drop_count(udp_socket: socket.socket) -> int:
+    """Return the datagrams that the filter has discarded, or that found the receive buffer full."""
+    count: int = _DROP_COUNT.unpack(udp_socket.getsockopt(socket.SOL_SOCKET, _SO_MEMINFO, _DROP_COUNT.size))[0]
+    return count
+
+
+def decode_socket_address(data: bytes) -> tuple[IpAddress, int]:
+    is_ipv4 = struct.unpack_from("H", data)[0] == socket.AF_INET
+    return ip_address(data[4:8] if is_ipv4 else data[8:24]), int.from_bytes(data[2:4])
+
+
+def _encode_socket_address(address: IpAddress) -> bytes:
+    if address.version == 4:
+        return struct.pack("H2x", socket.AF_INET) + address.packed
+    return struct.pack("H6x", socket.AF_INET6) + address.packed
+
+
+def _create_socket(address: IpAddress) -> socket.socket:
+    return socket.socket(socket.AF_INET if address.version == 4 else socket.AF_INET6, socket.SOCK_DGRAM)
+
+
+def _join_group(udp_socket: socket.socket, url: InputUrl) -> None:
+    """The join names the source, which IGMPv3 and MLDv2 routers use, and older ones ignore."""
+    assert url.source is not None
+    index = socket.if_nametoindex(url.interface or _find_interface_name(url.source, url.port))
+    udp_socket.bind((str(url.host), url.port) if url.host.version == 4 else (str(url.host), url.port, 0, index))
+    request = _GROUP_SOURCE_REQUEST.pack(index, _encode_socket_address(url.host), _encode_socket_address(url.source))
+    level = socket.IPPROTO_IP if url.host.version == 4 else socket.IPPROTO_IPV6
+    udp_socket.setsockopt(level, _MCAST_JOIN_SOURCE_GROUP, request)
+
+
+def _find_interface_name(source: IpAddress, port: int) -> str:
+    """Return the interface of the route to `source`, on which routers deliver its groups."""
+    import psutil  # No other part of a node requires it.
+
+    with _create_socket(source) as probe:
+        probe.connect((str(source), port))  # It sends nothing.
+        local_address = probe.getsockname()[0].partition("%")[0]
+    for name, entries in psutil.net_if_addrs().items():
+        if any(entry.address.partition("%")[0] == local_address for entry in entries):
+            return name.partition(":")[0]
+    raise OSError(f"no interface has the address {local_address}, which routes to the source; set ?interface=NAME")
