@@ -44,7 +44,8 @@ async def test_data_returns_unchanged_through_key_updates(tmp_path, monkeypatch,
         echo_task = asyncio.create_task(asyncio.to_thread(echo_data, peer_socket))
         connection = LinkCredentials(tmp_path, "planner-1").wrap_socket(own_socket, is_server)
         assert await connection.run_tls_handshake(connection.write_all) == ("planner", "planner-2")
-        connection.writer, reader = BatchWriter(RangeTable(), 1), Reader()
+        connection.set_writer(BatchWriter(RangeTable(), 1))
+        reader = Reader()
         for size in (1, 16_384, 16_385, 9_000_000, 5):
             data, received = os.urandom(size), bytearray()
             unsent = memoryview(data)
@@ -79,9 +80,9 @@ def receive_chunks(key_state, chunks):
         for chunk in chunks:
             peer_socket.sendall(chunk)
             plaintext += reader.read_bytes(connection)
-            if reader.closed_items:
+            if reader.ended_descriptors:
                 break
-        return plaintext, bool(reader.closed_items)
+        return plaintext, bool(reader.ended_descriptors)
 
 
 def seal_parts(key_state, parts):

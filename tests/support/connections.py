@@ -3,6 +3,7 @@
 import contextlib
 import os
 import socket
+from collections import defaultdict
 
 from relaytree.node.core.buffers.send_queue import RangeTable
 from relaytree.node.io.connections import PlainConnection
@@ -31,14 +32,31 @@ def create_connection(tcp_socket, key_state=None, writer=None):
     connection = PlainConnection(tcp_socket) if key_state is None else TlsConnection(tcp_socket, None)
     if key_state is not None:
         connection.start_records(key_state, key_state)
-    connection.writer = writer or BatchWriter(RangeTable(), 1)
+    connection.set_writer(writer or BatchWriter(RangeTable(), 1))
     return connection
 
 
 class Reader(BatchReader):
+    """Also its handler."""
+
     def __init__(self) -> None:
-        super().__init__(ReceiveArena())
+        super().__init__(ReceiveArena(), self)
+        self.ended_descriptors, self._received_data = [], defaultdict(bytes)
+
+    def handle_read(self, descriptor, block, offset, end, _now_s) -> None:
+        self._received_data[descriptor] += block[offset:end]
+
+    def handle_end(self, descriptor) -> None:
+        self.ended_descriptors.append(descriptor)
+
+    def read_states(self, states) -> list[bytes]:
+        """Return what one poll reads of each `SocketState`."""
+        for state in states:
+            self.add_connection(state)
+        self.read_connections([(state.descriptor, 0) for state in states], 0.0)
+        for state in states:
+            self.remove_connection(state)
+        return [self._received_data.pop(state.descriptor, b"") for state in states]
 
     def read_bytes(self, connection) -> bytes:
-        results = self.read_connections([(connection, 0)], 0.0)
-        return b"".join(block[offset:end] for block, reads in results for _, offset, end in reads)
+        return self.read_states([connection.state])[0]

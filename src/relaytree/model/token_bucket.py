@@ -6,8 +6,6 @@ import math
 class TokenBucket:
     """The balance may be negative after `consume_tokens`."""
 
-    __slots__ = ("_refill_time_s", "capacity", "rate", "tokens")
-
     def __init__(self, now_s: float, tokens: float = 0.0) -> None:
         self.rate = 0.0  # Per second.
         self.capacity = self.tokens = tokens

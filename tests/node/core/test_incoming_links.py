@@ -2,6 +2,7 @@
 
 import contextlib
 import itertools
+from array import array
 
 import msgspec
 import pytest
@@ -45,7 +46,7 @@ class SteadyRelay:
         data = memoryview(b"".join(chunk for _, chunk in chunks))
         ranges = itertools.pairwise(itertools.accumulate((len(chunk) for _, chunk in chunks), initial=0))
         links = [self.state.incoming_links[PARENTS[index]] for index, _ in chunks]
-        reads = [(link, offset, end) for link, (offset, end) in zip(links, ranges, strict=True)]
+        reads = array("q", [value for link, ends in zip(links, ranges, strict=True) for value in (link.address, *ends)])
         self._core.links.incoming.receive_from_sources(data, reads, self._now_s)
 
 

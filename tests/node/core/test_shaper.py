@@ -21,9 +21,11 @@ from tests.support.forwarding.checks import ByteAuditor
 class AuditedConnection:
     """Also the clock. Each write takes `write_duration_s`, and accepts at most `max_write_size` bytes."""
 
+    handle, record_size_bytes = 1, 16384
+
     def __init__(self, overhead_bytes: int = 0) -> None:
         self.now_s = self.write_duration_s = 0.0
-        self.max_write_size, self.overhead_bytes = 1 << 30, overhead_bytes
+        self.max_write_size, self.record_overhead_bytes = 1 << 30, overhead_bytes
         self.buffered_size = 0
         self.data, self.auditor = bytearray(), ByteAuditor()
 
@@ -35,7 +37,7 @@ class AuditedConnection:
         return len(data)
 
     def compute_wire_size(self, size):
-        return size + math.ceil(size / 16384) * self.overhead_bytes
+        return size + math.ceil(size / 16384) * self.record_overhead_bytes
 
     def get_buffered_size(self):
         return self.buffered_size
@@ -65,7 +67,7 @@ def create_shaper(connection, rate_kbps, is_new_link=True):
 def flush_shaper(shaper, now_s):
     if (write := shaper.start_flush(now_s)) is None:
         return shaper.compute_flush_delay_s(now_s)
-    connection, buffers, _ = write
+    connection, (buffers, _) = shaper.connection, write
     return shaper.finish_flush(connection.send_buffers(buffers), connection.now_s)
 
 

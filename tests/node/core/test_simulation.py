@@ -4,7 +4,6 @@ import pytest
 
 from relaytree.model import admission
 from relaytree.model.sizing import REPLAY_DURATION_S
-from relaytree.model.token_bucket import TokenBucket
 from relaytree.node.core.connections import incoming as incoming_links
 from relaytree.node.core.connections.outgoing import OutgoingLinkManager
 from relaytree.node.core.forwarding import frames, replays
@@ -86,7 +85,12 @@ def remove_backfill(monkeypatch):
 
 
 def remove_shaping(monkeypatch):
-    monkeypatch.setattr(TokenBucket, "consume_tokens", lambda *_: None)
+    def flush_links(manager, *arguments, original=OutgoingLinkManager.flush_links):
+        for link in manager._node.outgoing_links.values():
+            link.shaper.bucket.tokens = link.shaper.bucket.capacity
+        return original(manager, *arguments)
+
+    monkeypatch.setattr(OutgoingLinkManager, "flush_links", flush_links)
 
 
 def refill_bucket_on_connection(monkeypatch):

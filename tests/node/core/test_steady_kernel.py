@@ -8,10 +8,13 @@ from hypothesis import strategies as st
 from relaytree.model.records import MAX_FRAME_SIZE_BYTES
 from relaytree.node.core.buffers.channel_table import ChannelTable
 from relaytree.node.core.buffers.replay_buffer import ReplayBuffer
-from relaytree.node.core.buffers.steady_kernel import OFFSET
+from relaytree.node.core.buffers.steady_kernel import OFFSET, ReceiveState
 from relaytree.node.core.wire import FRAME_HEADER_SIZE, FRAME_ROUTING_HEADER, encode_frame
 
 SOURCE, CHANNEL_COUNT = 7, 3
+
+
+LINK = ReceiveState(source=SOURCE)
 
 
 class Relay:
@@ -26,7 +29,7 @@ class Relay:
 
     def check_routing(self, data: bytes) -> int:
         """Compare with the model, and return the number of frames that were forwarded."""
-        reads, watched_offsets, can_continue = array("q", [SOURCE, 0, len(data)]), [], True
+        reads, watched_offsets, can_continue = array("q", [LINK.address, 0, len(data)]), [], True
         while can_continue:
             _, can_continue, offsets, _ = self.table.route_frames(data, reads, 0)
             watched_offsets += offsets
@@ -86,7 +89,7 @@ def test_frame_above_the_size_limit_is_left_to_the_parser():
 
 def test_staged_frames_outlive_the_release_of_the_buffers_and_precede_later_messages():
     relay, data = Relay(), encode_frames([2, 2])
-    relay.table.route_frames(data, array("q", [SOURCE, 0, len(data)]), 0)
+    relay.table.route_frames(data, array("q", [LINK.address, 0, len(data)]), 0)
     relay.queues[0].append(b"last")
     relay.queues[1].prepend(b"first")
     relay.table.ranges.release_buffers()

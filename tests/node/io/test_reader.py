@@ -1,7 +1,6 @@
 """A poll reads every connection, but only as much as the node can forward in a short time."""
 
 import contextlib
-import ctypes
 import socket
 
 from relaytree.node.io.receive_arena import MIN_READ_SIZE
@@ -11,17 +10,11 @@ from tests.support.connections import Reader
 CONNECTION_COUNT = 40
 
 
-class LocalConnection:
-    def __init__(self, own_socket: socket.socket) -> None:
-        own_socket.setblocking(False)
-        self._state = SocketState(descriptor=own_socket.fileno())
-        self.state_address = ctypes.addressof(self._state)
-
-
 @contextlib.contextmanager
 def connect_local_sockets():
     """Unlike TCP, they have delivered when `sendall` returns."""
     own_socket, peer_socket = socket.socketpair()
+    own_socket.setblocking(False)
     with own_socket, peer_socket:
         yield own_socket, peer_socket
 
@@ -30,18 +23,14 @@ def test_slow_polls_read_less_of_each_connection_and_quick_ones_more():
     reader = Reader()
     with contextlib.ExitStack() as stack:
         pairs = [stack.enter_context(connect_local_sockets()) for _ in range(CONNECTION_COUNT)]
-        events = [(LocalConnection(own_socket), 0) for own_socket, _ in pairs]
+        states = [SocketState(descriptor=own_socket.fileno()) for own_socket, _ in pairs]
 
         def read_after_polls(duration_s: float, poll_count: int) -> list[int]:
             for _, peer_socket in pairs:
                 peer_socket.sendall(bytes(MIN_READ_SIZE + 1000))
             for _ in range(poll_count):
                 reader.adjust_poll_size(duration_s)
-            sizes = dict.fromkeys((connection for connection, _ in events), 0)
-            for _, reads in reader.read_connections(events, now_s=0.0):
-                for connection, offset, end in reads:
-                    sizes[connection] += end - offset
-            return list(sizes.values())
+            return list(map(len, reader.read_states(states)))
 
         assert read_after_polls(1.0, poll_count=1) == [MIN_READ_SIZE + 1000] * CONNECTION_COUNT
         assert not reader.has_unread_input

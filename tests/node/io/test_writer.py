@@ -7,10 +7,11 @@ import random
 import socket
 import threading
 import time
+from array import array
 
 import pytest
 
-from relaytree.node.core.buffers.send_queue import NO_QUEUE, NOT_SENT, RangeTable
+from relaytree.node.core.buffers.send_queue import NO_QUEUE, NOT_SENT, SENT_SIZE, WRITE_FIELD_COUNT, RangeTable
 from relaytree.node.io import record_kernels, writer
 from relaytree.node.io.receive_arena import BLOCK_SIZE, MIN_READ_SIZE, ReceiveArena
 from relaytree.node.io.write_kernels import MIN_SPLICE_SIZE
@@ -56,6 +57,13 @@ def read_exactly(receiver: socket.socket, size: int) -> bytes:
         assert chunk
         data += chunk
     return data
+
+
+def send_writes(batch_writer, writes, deadline_s) -> list[int]:
+    """`writes` has pairs of a connection and its buffers. Return the sent sizes."""
+    rows = array("q", [value for sender, buffers in writes for value in (sender.handle, len(buffers), NO_QUEUE, 0, 0)])
+    batch_writer.send_writes(rows, [buffer for _, buffers in writes for buffer in buffers], deadline_s)
+    return list(rows[SENT_SIZE::WRITE_FIELD_COUNT])
 
 
 def count_helpers() -> int:
@@ -138,8 +146,8 @@ def test_connection_copies_if_the_system_refuses_vmsplice(link):
 def test_write_is_not_attempted_after_its_deadline(link):
     sender, receiver = link
     for data, timeout_s, expected_size in ((b"late", -0.001, NOT_SENT), (b"timely", 60, 6)):
-        sizes = sender.writer.send_writes([(sender, [data], NO_QUEUE)], time.monotonic() + timeout_s)
-        assert list(sizes) == [expected_size]
+        sizes = send_writes(sender.writer, [(sender, [data])], time.monotonic() + timeout_s)
+        assert sizes == [expected_size]
     assert read_exactly(receiver, 6) == b"timely"
 
 
@@ -157,16 +165,16 @@ def test_helper_threads_keep_every_stream_intact(monkeypatch, cipher_suite):
         for _ in range(12):
             starts = [generator.randrange(BLOCK_SIZE // 2) for _ in links]
             writes = [
-                (sender, [view[start : start + 99], data[start + 99 : start + 200], view[start + 200 :]], NO_QUEUE)
+                (sender, [view[start : start + 99], data[start + 99 : start + 200], view[start + 200 :]])
                 for (sender, _), start in zip(links, starts, strict=True)
             ]
-            sizes = batch_writer.send_writes(writes, math.inf)
+            sizes = send_writes(batch_writer, writes, math.inf)
             for (sender, receiver), start, size in zip(links, starts, sizes, strict=True):
                 received_data = b""
                 while len(received_data) < size:
                     sender.handle_writable()
                     received_data += reader.read_bytes(receiver)
-                    assert not reader.closed_items
+                    assert not reader.ended_descriptors
                 assert size > 0 and received_data == data[start : start + size]
         assert count_helpers() == 3
     assert count_helpers() == 0

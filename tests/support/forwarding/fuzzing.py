@@ -2,6 +2,7 @@
 
 import random
 import sys
+from array import array
 
 import msgspec
 
@@ -86,7 +87,9 @@ def run_fuzz_case(seed: int) -> int:
         data = mutate_bytes(generator, data) if generator.random() < 0.3 else data
         try:
             if is_from_parent and incoming_link.connection is not None:
-                links.incoming.receive_from_sources(data, [(incoming_link, 0, len(data))], network.now_s)
+                links.incoming.receive_from_sources(
+                    data, array("q", [incoming_link.address, 0, len(data)]), network.now_s
+                )
             elif not is_from_parent and outgoing_link.shaper.connection is not None:
                 links.outgoing.receive_from_target(outgoing_link, data, 0, len(data), network.now_s)
         except LinkProtocolError:

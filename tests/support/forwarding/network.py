@@ -4,14 +4,15 @@ import heapq
 import itertools
 import math
 import random
+from array import array
 from collections import defaultdict, deque
 from collections.abc import Callable, Sequence
 from functools import partial
 
-from relaytree.node.core.buffers.send_queue import NOT_SENT
+from relaytree.node.core.buffers.send_queue import NOT_SENT, SENT_SIZE, WRITE_FIELD_COUNT
 from relaytree.node.core.forwarding_core import ForwardingCore
 from relaytree.node.core.links.handshake import CHALLENGE_SIZE
-from relaytree.node.core.links.shaper import Buffer, Write
+from relaytree.node.core.links.shaper import Buffer
 from relaytree.node.core.streams.feed import ChannelFeed
 from relaytree.node.core.wire import LinkProtocolError
 from tests.support.forwarding.bottleneck import SEGMENT_SIZE_BYTES, Bottleneck
@@ -138,7 +139,10 @@ class Network:
 class Socket:
     """One end of a connection; implements `shaper.Connection`."""
 
+    record_size_bytes, record_overhead_bytes = 1, 0
+
     def __init__(self, process: "Process", is_source: bool) -> None:
+        self.handle = id(self)
         self.process, self.is_source, self.is_closed = process, is_source, False
         self.peer: Socket
         self._handle_data: Callable[[bytes, int, int, float], None] | None = None
@@ -163,9 +167,6 @@ class Socket:
                 network.record_write(self.process.node, self.peer.process.node, len(data))
             self._send_data(data)
         return len(data)
-
-    def compute_wire_size(self, size: int) -> int:
-        return size
 
     def get_buffered_size(self) -> int:
         return 0
@@ -272,11 +273,13 @@ class Process:
     def join_frame(self, header: bytes, payload: Buffer) -> bytes:
         return header + payload
 
-    def send_writes(self, writes: Sequence[Write], deadline_s: float) -> list[int]:
-        if self.core.state.clock() > deadline_s:
-            return [NOT_SENT] * len(writes)
-        list_staged_buffers = self.core.state.channel_table.ranges.list_staged_buffers
-        return [socket.send_buffers([*buffers, *list_staged_buffers(queue)]) for socket, buffers, queue in writes]
+    def send_writes(self, writes: array, buffers: Sequence[Buffer], deadline_s: float) -> None:
+        table, is_late = self.core.state.channel_table.ranges, self.core.state.clock() > deadline_s
+        sockets = {socket.handle: socket for socket in self.sockets}
+        for row in range(0, len(writes), WRITE_FIELD_COUNT):
+            handle, buffer_count, queue, *_ = writes[row : row + WRITE_FIELD_COUNT]
+            data, buffers = [*buffers[:buffer_count], *table.list_staged_buffers(queue)], buffers[buffer_count:]
+            writes[row + SENT_SIZE] = NOT_SENT if is_late else sockets[handle].send_buffers(data)
 
     def schedule_processing(self) -> None:
         self._set_processing_timer(self.network.now_s)
@@ -346,7 +349,7 @@ class ConnectionAttempt:
         if link is not None and socket is not None:
             socket.start_reading(
                 lambda data, offset, end, now_s: links.incoming.receive_from_sources(
-                    data, [(link, offset, end)], now_s
+                    data, array("q", [link.address, offset, end]), now_s
                 ),
                 partial(links.incoming.close_link, link),
             )

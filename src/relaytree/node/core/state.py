@@ -2,9 +2,10 @@
 
 import math
 import random
+from array import array
 from collections import deque
 from collections.abc import Callable, Sequence
-from dataclasses import dataclass, field
+from dataclasses import InitVar, dataclass, field
 from enum import Enum, auto
 from typing import Protocol
 
@@ -22,6 +23,7 @@ from relaytree.node.core.buffers.replay_buffer import ReplayBuffer
 from relaytree.node.core.buffers.replay_queue import QueuedFrame
 from relaytree.node.core.buffers.segment_history import HistoryTransfer, SegmentHistory
 from relaytree.node.core.buffers.send_queue import MessageQueue
+from relaytree.node.core.buffers.steady_kernel import ReceiveState
 from relaytree.node.core.channel_parts import CatchUpState, SlowdownState, StreamState, ViewerState
 from relaytree.node.core.check_schedule import CheckSchedule
 from relaytree.node.core.links.bottleneck import BottleneckDetector
@@ -34,7 +36,7 @@ from relaytree.node.core.links.lag import LagMeter
 from relaytree.node.core.links.overload import OverloadState
 from relaytree.node.core.links.parser import MessageParser
 from relaytree.node.core.links.retry_budget import RetryBudget
-from relaytree.node.core.links.shaper import Clock, Connection, Shaper, Write
+from relaytree.node.core.links.shaper import Clock, Connection, Shaper
 from relaytree.node.core.wire import (
     MAX_VIEWER_COUNT,
     AdmissionState,
@@ -82,8 +84,11 @@ class Environment(Protocol):
     def connect_to_source(self, source: int, epoch: int) -> None:
         """Start a connection. The result is one call of `IncomingLinkManager.attach_source`."""
 
-    def send_writes(self, writes: Sequence[Write], deadline_s: float) -> Sequence[int]:
-        """Return the size that each connection has accepted, or `NOT_SENT` if its turn came after `deadline_s`."""
+    def send_writes(self, writes: "array[int]", buffers: Sequence[Buffer], deadline_s: float) -> None:
+        """`writes` has the rows of `send_queue`, which take their `buffers` in order.
+
+        Set each `SENT_SIZE` to what the connection has accepted, or to `NOT_SENT` if its turn came after `deadline_s`.
+        """
 
     def join_frame(self, header: bytes, payload: Buffer) -> Buffer:
         """Return the concatenation, which lasts about as long as a received frame."""
@@ -105,17 +110,15 @@ class Phase(Enum):
 
 
 @dataclass(slots=True, eq=False)
-class IncomingLink:
-    source: int
+class IncomingLink(ReceiveState):
+    source_index: InitVar[int]
     row: Link
     connection: Connection | None = None
     connecting_epoch: int | None = None  # The epoch in the handshake that is under way.
     failure_count: int = 0  # Since the last successful handshake.
-    is_silent: bool = False
     is_probed: bool = False  # The link is idle, and a ping is unanswered.
     extra_silence_s: float = 0.0  # Positive while the source announces sparse traffic.
     is_required: bool = False  # A channel lost or skipped this source because it is silent or disconnected.
-    receive_time_s: float = 0.0  # Silence counts from here.
     answer_time_s: float = 0.0  # Or from here, since the last frames of a closed subscription are no answer.
     ping_time_s: float = 0.0
     min_round_trip_ms: float = math.inf
@@ -134,9 +137,11 @@ class IncomingLink:
     avoidance_end_s: float = -math.inf  # Until this time, the link is the last resort of a request.
     slow_time_s: float = -math.inf  # When the node last avoided it for its lag or for its source's stalls.
     upstreams: dict[int, "Upstream"] = field(default_factory=dict)  # By channel.
-    received_size: int = 0  # Bytes since the handshake.
     outbox: bytearray = field(default_factory=bytearray)
     parser: MessageParser = field(default_factory=MessageParser)
+
+    def __post_init__(self, source_index: int) -> None:
+        self.source = source_index
 
     @property
     def is_reachable(self) -> bool:
@@ -162,7 +167,7 @@ class IncomingLink:
 
     def reset_connection(self) -> None:
         self.connection, self.is_silent, self.min_round_trip_ms = None, False, math.inf
-        self.is_probed, self.received_size = False, 0
+        self.is_probed, self.is_inside_message, self.received_size = False, False, 0
         self.outbox, self.parser, self.is_source_slow = bytearray(), MessageParser(), False
         self.lag.reset_connection()
         self.delay.reset_connection()
@@ -193,7 +198,6 @@ class OutgoingLink:
     has_been_connected: bool = False
     # The planner may have lowered the reservation on the target's word, while the bucket filled at the old rate.
     is_balance_uncertain: bool = False
-    heartbeat_time_s: float = 0.0  # The first write after this time includes a heartbeat.
     replaying_downstreams: dict["Downstream", None] = field(default_factory=dict)
     deferred_frames: DeferredFrames = field(default_factory=DeferredFrames)
     overdrafts: dict[int, Overdraft] = field(default_factory=dict)  # By channel.
@@ -586,6 +590,8 @@ class NodeState:
         self.due_spare_polls: dict[Channel, None] = {}
         self.pending_outboxes: dict[IncomingLink, None] = {}
         self.off_primary_channels: dict[Channel, None] = {}  # Not healthy, or not on the primary parent.
+        # Those that may have a paced queue, an overdraft or a deferral.
+        self.holding_links: dict[OutgoingLink, None] = {}
         self.active_outgoing_links: dict[OutgoingLink, None] = {}  # Those with subscriptions or queued messages.
 
     def get_node_name(self, node: int) -> str:
@@ -677,9 +683,9 @@ class NodeState:
         # Every path to a channel starts at its origin, so leaving a slow origin gains nothing.
         is_slow = self.overload.is_slow(now_s) and self.plan.directory.nodes[self.plan.index].role == "edge"
         if link.heartbeats.is_sparse and not (is_slow or link.shaper.has_backlog):
-            link.heartbeat_time_s = now_s + PING_INTERVAL_S  # The answers to pings suffice to measure its delay.
+            link.shaper.heartbeat_time_s = now_s + PING_INTERVAL_S  # The answers to pings measure its delay.
         else:
-            link.heartbeat_time_s = now_s + HEARTBEAT_INTERVAL_S - now_s % HEARTBEAT_INTERVAL_S
+            link.shaper.heartbeat_time_s = now_s + HEARTBEAT_INTERVAL_S - now_s % HEARTBEAT_INTERVAL_S
         fields = link.heartbeats.is_sparse, int(1000 * now_s), wait_ms, is_slow
         return encode_message(Heartbeat(*fields, ping_time_ms))
 

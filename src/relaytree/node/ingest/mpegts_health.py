@@ -10,8 +10,8 @@ import numpy as np
 
 from relaytree.jit.integers import read_integer
 from relaytree.jit.kernels import compile_function, compile_kernel
+from relaytree.jit.memory import get_array_address, view_memory
 from relaytree.node.ingest.mpegts_packets import PACKET_SIZE, TICKS_PER_S
-from relaytree.node.io import native
 
 TABLE_TIMEOUT_S = 0.5
 # For video and audio. Cues and subtitles may pause for any time.
@@ -82,7 +82,7 @@ def _check_table_packet(state: Any, packets: Any, start: int, pid: int) -> bool:
 @compile_function
 def count_errors(state_bytes: Any, packets: Any, now_s: float) -> None:
     """`state_bytes` is `StreamHealth.state_bytes`. Each of the stream's packets must pass once, in order."""
-    state = native.view_memory(native.get_array_address(state_bytes), 1, _STATE)[0]
+    state = view_memory(get_array_address(state_bytes), 1, _STATE)[0]
     entries = state.entries
     for start in range(0, len(packets) - PACKET_SIZE + 1, PACKET_SIZE):
         pid, flags = (packets[start + 1] & 0x1F) << 8 | packets[start + 2], packets[start + 3]

@@ -5,15 +5,15 @@ They bypass asyncio's transports because the shaper must know exactly when, and 
 
 import asyncio
 import contextlib
-import ctypes
 import math
 import os
 import select
 import socket
 import struct
+from array import array
 from collections.abc import Callable, Sequence
 
-from relaytree.node.core.buffers.send_queue import NO_QUEUE
+from relaytree.node.core.buffers.send_queue import NO_QUEUE, SENT_SIZE
 from relaytree.node.interface import Buffer
 from relaytree.node.io.socket_state import SocketState
 from relaytree.node.io.writer import BatchWriter
@@ -93,16 +93,17 @@ def get_full_packet_size(tcp_socket: socket.socket) -> int:
 class PlainConnection:
     """Implements `shaper.Connection`. An error in a write is not reported, because the next read repeats it."""
 
-    __slots__ = ("close_callback", "epoll", "socket", "state", "state_address", "writer")
+    __slots__ = ("close_callback", "epoll", "handle", "socket", "state", "writer")
+    record_size_bytes, record_overhead_bytes = 1, 0
 
     def __init__(self, tcp_socket: socket.socket) -> None:
         self.socket = tcp_socket
         self.close_callback: Callable[[], None] = lambda: None
         # These two are set once the handshake is complete.
         self.epoll: select.epoll | None = None
-        self.writer: BatchWriter
-        self.state = SocketState(descriptor=tcp_socket.fileno())
-        self.state_address = ctypes.addressof(self.state)
+        self.writer: BatchWriter | None = None
+        self.state = SocketState()
+        self.state.descriptor, self.handle = tcp_socket.fileno(), self.state.address
         tcp_socket.setblocking(False)
         tcp_socket.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
         # An idle standby link carries no heartbeat. The kernel's probes keep it in the tables of firewalls.
@@ -133,8 +134,13 @@ class PlainConnection:
     async def write_all(self, data: bytes) -> None:
         await asyncio.get_running_loop().sock_sendall(self.socket, data)
 
+    def set_writer(self, writer: BatchWriter) -> None:
+        self.writer, writer.connections[self.handle] = writer, self
+
     def send_buffers(self, buffers: Sequence[Buffer]) -> int:
-        return self.writer.send_writes([(self, buffers, NO_QUEUE)], math.inf)[0]
+        assert self.writer is not None
+        self.writer.send_writes(write := array("q", [self.handle, len(buffers), NO_QUEUE, 0, 0]), buffers, math.inf)
+        return write[SENT_SIZE]
 
     def confirm_consumption(self, size: int) -> None:
         state = self.state
@@ -150,9 +156,6 @@ class PlainConnection:
         if self.epoll is not None and not self.state.unsent_size:
             self.epoll.modify(self.socket, READ_EVENTS)
 
-    def compute_wire_size(self, size: int) -> int:
-        return size
-
     def get_buffered_size(self) -> int:
         return int(self.state.unsent_size)
 
@@ -166,6 +169,8 @@ class PlainConnection:
     def close(self) -> None:
         if self.socket.fileno() >= 0:
             self.close_callback()
+            if self.writer is not None:
+                del self.writer.connections[self.handle]
             self.state.descriptor = -1
             self.socket.close()
 

@@ -1,4 +1,4 @@
-"""The functions of libc and libcrypto that compiled code calls, and its access to memory by address.
+"""The functions of libc and libcrypto that compiled code calls.
 
 Kernels refer to each function by a symbol, so their machine code can be cached. Pointers are passed as integers.
 """
@@ -8,12 +8,10 @@ import ssl  # noqa: F401  It loads the interpreter's own libcrypto, which is the
 from typing import Any
 
 import llvmlite.binding  # type: ignore[import-untyped]
-import numba
-import numpy as np
 from numba import types
-from numba.extending import intrinsic
 
-from relaytree.jit.kernels import compile_function
+from relaytree.jit.memory import get_array_address as get_array_address
+from relaytree.jit.memory import view_memory as view_memory
 
 _CRYPTO_LIBRARY_NAMES = "libcrypto.so.4", "libcrypto.so.3", "libcrypto.so.1.1"
 _SYMBOL_PREFIX = "relaytree_"
@@ -62,23 +60,3 @@ control_cipher = _declare_function(libcrypto, "EVP_CIPHER_CTX_ctrl", _int(_word,
 finish_cipher = _declare_function(libcrypto, "EVP_CipherFinal_ex", _int(_word, _word, _word))
 initialize_cipher = _declare_function(libcrypto, "EVP_CipherInit_ex", _int(_word, _word, _word, _word, _word, _int))
 update_cipher = _declare_function(libcrypto, "EVP_CipherUpdate", _int(_word, _word, _word, _word, _int))
-
-
-@intrinsic
-def _cast_to_pointer(_typing_context: Any, address: Any) -> Any:
-    def generate_code(context: Any, builder: Any, _signature: Any, arguments: Any) -> Any:
-        return builder.inttoptr(arguments[0], context.get_value_type(types.voidptr))
-
-    return types.voidptr(_word), generate_code
-
-
-@compile_function
-def view_memory(address: int, shape: Any, dtype: Any) -> Any:
-    """Return an array, whose indexes are checked like those of any other."""
-    return numba.carray(_cast_to_pointer(address), shape, dtype)  # type: ignore[attr-defined, call-arg]
-
-
-@compile_function
-def get_array_address(array: Any) -> Any:
-    """It is signed, so that adding an offset gives an integer."""
-    return np.intp(array.ctypes.data)

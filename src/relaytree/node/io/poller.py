@@ -10,8 +10,7 @@ import asyncio
 import math
 import select
 import time
-from dataclasses import dataclass
-from select import EPOLLOUT
+from array import array
 
 import structlog
 
@@ -40,22 +39,15 @@ MIN_BATCHED_FRAME_COUNT = 4
 _logger = structlog.get_logger()
 
 
-@dataclass(slots=True)
-class _Registration:
-    connection: PlainConnection
-    state_address: int
-    link: IncomingLink | OutgoingLink
-
-
 class Poller:
     def __init__(self, core: ForwardingCore) -> None:
         self.deferrable_cpu_time_s = 0.0
         self._core = core
         self._loop = asyncio.get_running_loop()
         self._epoll = select.epoll()
-        self._registrations: dict[int, _Registration] = {}
+        self._registrations: dict[int, tuple[PlainConnection, IncomingLink | OutgoingLink]] = {}  # By descriptor.
         self.arena = ReceiveArena()
-        self._reader = BatchReader[_Registration](self.arena)
+        self._reader = BatchReader(self.arena, self)
         self.writer = BatchWriter(core.state.channel_table.ranges, count_available_cpus())
         self._timer: asyncio.Handle | None = None
         self._timer_time_s = math.inf
@@ -74,11 +66,15 @@ class Poller:
 
         def unregister_connection() -> None:
             self._epoll.unregister(descriptor)
+            self._reader.remove_connection(connection.state)
             del self._registrations[descriptor]
 
-        self._registrations[descriptor] = _Registration(connection, connection.state_address, link)
+        self._registrations[descriptor] = connection, link
+        connection.state.link_address = link.address if isinstance(link, IncomingLink) else 0
+        self._reader.add_connection(connection.state)
         self._epoll.register(descriptor, READ_EVENTS)
-        connection.epoll, connection.writer, connection.close_callback = self._epoll, self.writer, unregister_connection
+        connection.epoll, connection.close_callback = self._epoll, unregister_connection
+        connection.set_writer(self.writer)
 
     def schedule_poll(self) -> None:
         self._request_count += 1
@@ -99,8 +95,8 @@ class Poller:
         self._is_closed = True
         self._set_watching(False)
         self._set_timer(math.inf)
-        for registration in list(self._registrations.values()):
-            registration.connection.close()
+        for connection, _ in list(self._registrations.values()):
+            connection.close()
         self._epoll.close()
         self.writer.close()
 
@@ -177,39 +173,33 @@ class Poller:
 
     def _handle_events(self, now_s: float) -> bool:
         """Return whether any connection had an event."""
-        registrations, reader, events = self._registrations, self._reader, []
-        for descriptor, event_mask in self._epoll.poll(0):
-            events.append((registrations[descriptor], event_mask))
-            if event_mask & EPOLLOUT:
-                registrations[descriptor].connection.handle_writable()
-        if not events:
-            return False
-        for block, reads in reader.read_connections(events, now_s):
-            self._handle_reads(block, reads, now_s)
-        while reader.closed_items:
-            if (registration := reader.closed_items.pop(0)).connection.socket.fileno() >= 0:
-                self._core.links.close_link(registration.link)
-        return True
+        if events := self._epoll.poll(0):
+            self._reader.read_connections(events, now_s)
+        return bool(events)
 
-    def _handle_reads(self, block: memoryview, reads: list[tuple[_Registration, int, int]], now_s: float) -> None:
-        links, source_reads, target_reads = self._core.links, [], []
-        for registration, offset, end in reads:
-            if isinstance(link := registration.link, IncomingLink):
-                source_reads.append((link, offset, end))
-            else:
-                target_reads.append((link, offset, end))
+    # ReadHandler.
+
+    def handle_source_reads(self, block: memoryview, reads: "array[int]", now_s: float) -> None:
         try:
-            if source_reads:
-                links.incoming.receive_from_sources(block, source_reads, now_s)
+            self._core.links.incoming.receive_from_sources(block, reads, now_s)
         except LinkProtocolError as error:
             _logger.warning("link_protocol_error", error=str(error))
-        for link, offset, end in target_reads:
+
+    def handle_read(self, descriptor: int, block: memoryview, offset: int, end: int, now_s: float) -> None:
+        if descriptor in self._registrations and isinstance(link := self._registrations[descriptor][1], OutgoingLink):
             try:
-                if link.shaper.connection is not None:  # Earlier data may have closed it.
-                    links.outgoing.receive_from_target(link, block, offset, end, now_s)
+                self._core.links.outgoing.receive_from_target(link, block, offset, end, now_s)
             except LinkProtocolError as error:
                 _logger.warning("link_protocol_error", error=str(error))
-                links.outgoing.close_link(link)
+                self._core.links.outgoing.close_link(link)
+
+    def handle_writable(self, descriptor: int) -> None:
+        if descriptor in self._registrations:
+            self._registrations[descriptor][0].handle_writable()
+
+    def handle_end(self, descriptor: int) -> None:
+        if descriptor in self._registrations:
+            self._core.links.close_link(self._registrations[descriptor][1])
 
     def _set_watching(self, is_watching: bool) -> None:
         if is_watching and not self._is_watching:

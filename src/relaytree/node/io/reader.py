@@ -1,14 +1,18 @@
 """Reads the connections that have input into the receive arena."""
 
 from array import array
-from collections.abc import Iterator
-from typing import Generic, Protocol, TypeVar
+from bisect import bisect_left
+from collections.abc import Sequence
+from itertools import chain
+from select import EPOLLOUT
+from typing import Protocol
 
 import numpy as np
 
-from relaytree.node.core.buffers.send_queue import get_address
-from relaytree.node.io.read_kernel import CIPHERTEXT_BUFFER_SIZE, CLOSED, HAS_MORE, read_sockets
+from relaytree.node.core.buffers.steady_kernel import READ_FIELD_COUNT
+from relaytree.node.io.read_kernel import CIPHERTEXT_BUFFER_SIZE, CLOSED, EVENT_FIELD_COUNT, HAS_MORE, read_sockets
 from relaytree.node.io.receive_arena import MIN_READ_SIZE, ReceiveArena
+from relaytree.node.io.socket_state import SocketState
 
 # A node that cannot keep up reads less in each poll, so that it still answers its peers between two polls.
 _MAX_POLL_DURATION_S = 0.01
@@ -16,20 +20,43 @@ _MIN_POLL_SIZE, _MAX_POLL_SIZE = 512 << 10, 16 << 20
 _MIN_SIZE_FACTOR, _MAX_SIZE_FACTOR = 0.5, 1.25  # One long poll, as for an epoch, then delays no frame.
 
 
-class Readable(Protocol):
-    @property
-    def state_address(self) -> int: ...
+class ReadHandler(Protocol):
+    """Its methods may remove connections. Those with a descriptor may then get one that was just removed."""
+
+    def handle_source_reads(self, block: memoryview, reads: "array[int]", now_s: float) -> None:
+        """`reads` has a row of `steady_kernel` for each connection with a `link_address`."""
+
+    def handle_read(self, descriptor: int, block: memoryview, offset: int, end: int, now_s: float) -> None:
+        """For each other connection."""
+
+    def handle_writable(self, descriptor: int) -> None: ...
+
+    def handle_end(self, descriptor: int) -> None:
+        """The connection has reached its end, or has an error. This follows all reads of the poll."""
 
 
-Item = TypeVar("Item", bound=Readable)
-
-
-class BatchReader(Generic[Item]):
-    def __init__(self, arena: ReceiveArena) -> None:
-        self._arena, self._ciphertext = arena, np.empty(CIPHERTEXT_BUFFER_SIZE, np.uint8)
+class BatchReader:
+    def __init__(self, arena: ReceiveArena, handler: ReadHandler) -> None:
+        self._arena, self._handler = arena, handler
+        self._ciphertext = np.empty(CIPHERTEXT_BUFFER_SIZE, np.uint8)
+        self._ciphertext_address = self._ciphertext.ctypes.data
+        self._descriptors, self._state_addresses = array("q"), array("q")  # In the order of the descriptors.
+        self._reads, self._events = array("q"), array("q")  # With a row for each connection.
         self._poll_size = _MAX_POLL_SIZE
         self.has_unread_input = False  # The latest poll has reached its size.
-        self.closed_items: list[Item] = []  # They have reached their end, or have an error. The caller clears it.
+
+    def add_connection(self, state: SocketState) -> None:
+        """The caller keeps `state` until it calls `remove_connection`."""
+        index = bisect_left(self._descriptors, state.descriptor)
+        self._descriptors.insert(index, state.descriptor)
+        self._state_addresses.insert(index, state.address)
+        if len(self._reads) < READ_FIELD_COUNT * len(self._descriptors):
+            self._reads.extend([0] * READ_FIELD_COUNT)
+            self._events.extend([0] * EVENT_FIELD_COUNT)
+
+    def remove_connection(self, state: SocketState) -> None:
+        index = self._descriptors.index(state.descriptor)
+        del self._descriptors[index], self._state_addresses[index]
 
     def adjust_poll_size(self, duration_s: float) -> None:
         """`duration_s` is the work of the latest poll, with its writes."""
@@ -38,34 +65,44 @@ class BatchReader(Generic[Item]):
             size = int(self._poll_size * max(factor, _MIN_SIZE_FACTOR))
             self._poll_size = min(max(size, _MIN_POLL_SIZE), _MAX_POLL_SIZE)
 
-    def read_connections(
-        self, events: list[tuple[Item, int]], now_s: float
-    ) -> Iterator[tuple[memoryview, list[tuple[Item, int, int]]]]:
-        """Yield a block, and the offset and the end of what each connection has put there.
-
-        `events` has the epoll events of each connection. All get an equal share of the poll's size, and then of the
-        rest. The caller may close connections between two results.
-        """
-        arena, remaining_size = self._arena, self._poll_size
-        max_size, unfinished_events = max(remaining_size // len(events), MIN_READ_SIZE), []
-        while events:
-            requests, block, offset, reads = array("q"), arena.view, arena.offset, []
-            for item, event_mask in events:
-                requests.extend((item.state_address, event_mask))
-            count = read_sockets(requests, get_address(block), len(block), offset, max_size, self._ciphertext)
-            for event, end, result in zip(events[:count], requests[::2], requests[1::2], strict=False):
-                if end > offset:
-                    reads.append((event[0], offset, end))
-                    offset = end
+    def read_connections(self, events: Sequence[tuple[int, int]], now_s: float) -> None:
+        """`events` is from epoll. All connections get an equal share of the poll's size, and then of the rest."""
+        arena, handler, remaining_size = self._arena, self._handler, self._poll_size
+        requests, max_size = array("q", chain.from_iterable(events)), max(remaining_size // len(events), MIN_READ_SIZE)
+        unfinished_requests: list[int] = []
+        ended_descriptors = []
+        while requests:
+            block, offset = arena.view, arena.offset
+            count, end, reads_end, events_end = read_sockets(
+                requests,
+                self._descriptors,
+                self._state_addresses,
+                arena.address,
+                len(block),
+                offset,
+                max_size,
+                self._ciphertext_address,
+                self._reads,
+                self._events,
+            )
+            remaining_size -= end - offset
+            arena.take_data(end - offset, now_s)
+            if reads_end:
+                handler.handle_source_reads(block, self._reads[:reads_end], now_s)
+            for row in range(0, events_end, EVENT_FIELD_COUNT):
+                descriptor, event_mask, offset, end, result = self._events[row : row + EVENT_FIELD_COUNT]
+                if event_mask & EPOLLOUT:
+                    handler.handle_writable(descriptor)
+                if offset < end:
+                    handler.handle_read(descriptor, block, offset, end, now_s)
                 if result == HAS_MORE:
-                    unfinished_events.append(event)
+                    unfinished_requests += descriptor, event_mask
                 elif result == CLOSED:
-                    self.closed_items.append(event[0])
-            remaining_size -= offset - arena.offset
-            arena.take_data(offset - arena.offset, now_s)
-            yield block, reads
-            events = events[count:]
-            if not events and unfinished_events and remaining_size > 0:
-                events, unfinished_events = unfinished_events, []
-                max_size = max(remaining_size // len(events), MIN_READ_SIZE)
-        self.has_unread_input = bool(unfinished_events)
+                    ended_descriptors.append(descriptor)
+            del requests[: 2 * count]
+            if not requests and unfinished_requests and remaining_size > 0:
+                requests, unfinished_requests = array("q", unfinished_requests), []
+                max_size = max(2 * remaining_size // len(requests), MIN_READ_SIZE)
+        self.has_unread_input = bool(unfinished_requests)
+        for descriptor in ended_descriptors:
+            handler.handle_end(descriptor)

@@ -11,6 +11,7 @@ from concurrent.futures import Future
 from typing import Protocol
 
 from relaytree.model.sizing import REPLAY_DURATION_S
+from relaytree.node.core.buffers.send_queue import get_address
 from relaytree.node.io.prefault import prefault_memory
 
 BLOCK_SIZE = 2 << 20
@@ -39,11 +40,9 @@ class Block(mmap.mmap):
 class ReceiveArena:
     def __init__(self) -> None:
         self._full_blocks: deque[tuple[float, Block]] = deque()  # With the time at which each was filled.
-        self._block = _create_block(BLOCK_SIZE)
         self._spare_block: Block | None = None
         self._huge_block: tuple[Block, Future[None]] | None = None  # With its prefaulting.
-        self.view = memoryview(self._block)
-        self.offset = 0  # The free space starts here, and has at least `MIN_READ_SIZE` bytes.
+        self._start_block(_create_block(BLOCK_SIZE))
 
     def take_data(self, size: int, now_s: float) -> None:
         """Remove the first `size` bytes from the free space. They stay unchanged while the caller holds `view`."""
@@ -78,7 +77,9 @@ class ReceiveArena:
             self._start_block(_create_block(BLOCK_SIZE))
 
     def _start_block(self, block: Block) -> None:
-        self._block, self.view, self.offset = block, memoryview(block), 0
+        self._block, self.view = block, memoryview(block)
+        self.address = get_address(self.view)
+        self.offset = 0  # The free space starts here, and has at least `MIN_READ_SIZE` bytes.
 
     def _take_new_block(self) -> Block:
         block_count = len(self._full_blocks)

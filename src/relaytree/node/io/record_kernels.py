@@ -11,6 +11,7 @@ from typing import Any
 import numpy as np
 
 from relaytree.jit.kernels import compile_function, compile_kernel
+from relaytree.jit.memory import get_array_address, view_memory
 from relaytree.node.io import native
 
 MAX_RECORDS_PER_KEY = 1 << 23  # Section 5.5 allows 2^24.5 with AES-GCM.
@@ -56,13 +57,9 @@ TRAFFIC_KEY = np.dtype(
 )
 
 
-def compute_sealed_size(size: int) -> int:
-    return size + (size + MAX_PLAINTEXT_BYTES - 1) // MAX_PLAINTEXT_BYTES * RECORD_OVERHEAD_BYTES
-
-
 @compile_function
 def get_traffic_key(address: int) -> Any:
-    return native.view_memory(address, 1, TRAFFIC_KEY)[0]
+    return view_memory(address, 1, TRAFFIC_KEY)[0]
 
 
 @compile_function
@@ -121,7 +118,7 @@ def _start_sealing(key: Any, record: Any) -> Any:
     size = len(record) - HEADER_BYTES
     record[0], record[1], record[2], record[3], record[4] = APPLICATION_DATA, 3, 3, size >> 8, size
     _start_record(key, record.ctypes.data)
-    return native.get_array_address(record) + HEADER_BYTES
+    return get_array_address(record) + HEADER_BYTES
 
 
 @compile_function
@@ -196,7 +193,7 @@ def open_records(key: Any, data: Any, output: Any) -> tuple[int, int]:
         end = offset + HEADER_BYTES + size + TAG_BYTES
         if end > len(data):
             break
-        address, plaintext = native.get_array_address(data) + offset, output[output_size : output_size + size]
+        address, plaintext = get_array_address(data) + offset, output[output_size : output_size + size]
         _start_record(key, address)
         _process_bytes(key, plaintext.ctypes.data, address + HEADER_BYTES, size)
         _check_result(native.control_cipher(key.context, _SET_TAG, TAG_BYTES, address + HEADER_BYTES + size))
@@ -221,7 +218,7 @@ def _install_key(address: int, cipher: int, is_sending: int) -> None:
 
 @compile_kernel("int64(int64, Buffer(uint8, 1, 'C', readonly=True), Buffer(uint8, 1, 'C'))")
 def _seal_segment(address: int, data: Any, output: Any) -> int:
-    vectors = np.array([[native.get_array_address(np.frombuffer(data, np.uint8)), len(data)]])
+    vectors = np.array([[get_array_address(np.frombuffer(data, np.uint8)), len(data)]])
     size, output_size, _ = seal_records(get_traffic_key(address), vectors, len(data), np.frombuffer(output, np.uint8))
     if size < len(data):
         raise ValueError("len(data) exceeds MAX_SEGMENT_BYTES")

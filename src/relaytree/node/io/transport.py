@@ -6,8 +6,9 @@ import math
 import random
 import socket
 import time
+from array import array
 from collections.abc import AsyncIterator, Callable, Coroutine, Sequence
-from typing import TYPE_CHECKING, Any, cast
+from typing import TYPE_CHECKING, Any
 
 import structlog
 
@@ -19,7 +20,6 @@ from relaytree.model.reports import NodeReport
 from relaytree.node.core.forwarding_core import ForwardingCore
 from relaytree.node.core.links import handshake
 from relaytree.node.core.links.handshake import Handshake, Hello
-from relaytree.node.core.links.shaper import Write
 from relaytree.node.core.state import OutgoingLink
 from relaytree.node.core.wire import LinkProtocolError
 from relaytree.node.interface import Buffer, ViewerLoad
@@ -34,7 +34,6 @@ from relaytree.node.io.connections import (
     restore_pacing,
 )
 from relaytree.node.io.poller import Poller
-from relaytree.node.io.writer import SocketWrite
 from relaytree.runtime.acceptor import accept_within_budget
 from relaytree.runtime.config import ProcessOptions
 from relaytree.runtime.input_limits import CONNECTION_DURATION_S, CpuBudget
@@ -158,8 +157,8 @@ class NetworkNode(ForwardingCore):
     def join_frame(self, header: bytes, payload: Buffer) -> Buffer:
         return self._poller.arena.store_frame(header, payload, time.monotonic())
 
-    def send_writes(self, writes: Sequence[Write], deadline_s: float) -> Sequence[int]:
-        return self._poller.writer.send_writes(cast("Sequence[SocketWrite]", writes), deadline_s)
+    def send_writes(self, writes: "array[int]", buffers: Sequence[Buffer], deadline_s: float) -> None:
+        self._poller.writer.send_writes(writes, buffers, deadline_s)
 
     def schedule_processing(self) -> None:
         self._poller.schedule_poll()

@@ -12,7 +12,20 @@ from typing import Any
 import numpy as np
 
 from relaytree.jit.kernels import compile_function, compile_kernel
-from relaytree.node.core.buffers.send_queue import ADDRESS, BUFFER_INDEX, FIRST, NEXT, NOT_SENT, SIZE
+from relaytree.jit.memory import WORDS, get_array_address, view_memory
+from relaytree.node.core.buffers.send_queue import (
+    ADDRESS,
+    BUFFER_COUNT,
+    BUFFER_INDEX,
+    FIRST,
+    HANDLE,
+    NEXT,
+    NOT_SENT,
+    QUEUE,
+    SENT_SIZE,
+    SIZE,
+    WRITE_FIELD_COUNT,
+)
 from relaytree.node.io import native
 from relaytree.node.io.record_kernels import KEY_UPDATE_BYTES, MAX_RECORD_BYTES, get_traffic_key, seal_records
 from relaytree.node.io.socket_state import get_socket_state
@@ -28,7 +41,9 @@ _CLOCK_MONOTONIC = time.CLOCK_MONOTONIC
 _REFUSAL_ERRORS = errno.ENOSYS, errno.EPERM, errno.EACCES, errno.EINVAL
 
 # The flags of a finished write.
-IS_SPLICED, HAS_UNSENT_RECORDS, HAS_SPLICE_ERROR = 1, 2, 4
+IS_SPLICED, HAS_UNSENT_RECORDS, HAS_SPLICE_ERROR, LACKS_PIPE = 1, 2, 4, 8
+# They replace two fields of each write. The first is the connection's sent size if the write has spliced, or else 0.
+SPLICED_END, FLAGS = QUEUE, BUFFER_COUNT
 WRITE = np.dtype([(name, np.int64) for name in ("state_address", "start", "end", "size", "sent_size", "flags")])
 # Of one thread. It splices only while `pipe_writer` is not negative, and leaves the pipe empty.
 WORKSPACE = np.dtype(
@@ -116,6 +131,8 @@ def _splice_vectors(workspace: Any, descriptor: int, vectors: Any) -> int:
 @compile_function
 def _send_plaintext(workspace: Any, descriptor: int, write: Any, vectors: Any, is_in_arena: Any) -> None:
     copy_start = start = 0
+    if write.size >= MIN_SPLICE_SIZE and workspace.pipe_writer < 0:
+        write.flags |= LACKS_PIPE
     while write.size >= MIN_SPLICE_SIZE and workspace.pipe_writer >= 0 and start < len(vectors):
         end = start
         while end < len(vectors) and is_in_arena[end]:
@@ -152,7 +169,7 @@ def _send_ciphertext(workspace: Any, state: Any, write: Any, vectors: Any) -> No
     key = get_traffic_key(state.sending_key_address)
     while write.sent_size < write.size and not state.unsent_size:
         size, records_size, index = seal_records(key, vectors, write.size - write.sent_size, workspace.records)
-        _send_records(state, native.get_array_address(workspace.records), records_size)
+        _send_records(state, get_array_address(workspace.records), records_size)
         write.sent_size += size
         vectors = vectors[index:]
     if state.unsent_size:
@@ -161,17 +178,17 @@ def _send_ciphertext(workspace: Any, state: Any, write: Any, vectors: Any) -> No
 
 @compile_function
 def _run_write(batch: Any, workspace: Any, index: int) -> None:
-    write = native.view_memory(batch.writes_address, batch.write_count, WRITE)[index]
+    write = view_memory(batch.writes_address, batch.write_count, WRITE)[index]
     native.clock_gettime(_CLOCK_MONOTONIC, workspace.time.ctypes.data)
     if workspace.time[0] * 1_000_000_000 + workspace.time[1] > batch.deadline_ns:
         write.sent_size = NOT_SENT
         return
     state = get_socket_state(write.state_address)
-    vectors = native.view_memory(batch.vectors_address, (batch.vector_count, 2), np.int64)[write.start : write.end]
+    vectors = view_memory(batch.vectors_address, (batch.vector_count, 2), np.int64)[write.start : write.end]
     if state.sending_key_address:
         _send_ciphertext(workspace, state, write, vectors)
     else:
-        is_in_arena = native.view_memory(batch.flags_address, batch.vector_count, np.bool_)
+        is_in_arena = view_memory(batch.flags_address, batch.vector_count, np.bool_)
         _send_plaintext(workspace, state.descriptor, write, vectors, is_in_arena[write.start : write.end])
     state.sent_size += write.sent_size
 
@@ -202,10 +219,10 @@ def _wait_for_semaphore(semaphore: Any) -> None:
 @compile_kernel("void(int64, int64)")
 def run_helper(batch_address: int, workspace_address: int) -> None:
     """Take part in each batch until `is_closed` is set. A helper that wakes late delays nothing."""
-    batch = native.view_memory(batch_address, 1, BATCH)[0]
+    batch = view_memory(batch_address, 1, BATCH)[0]
     while not batch.is_closed:
         _wait_for_semaphore(batch.start_semaphore)
-        if _take_writes(batch, native.view_memory(workspace_address, 1, WORKSPACE)[0]):
+        if _take_writes(batch, view_memory(workspace_address, 1, WORKSPACE)[0]):
             native.sem_post(batch.end_semaphore.ctypes.data)
 
 
@@ -223,10 +240,7 @@ def _run_batch(batch: Any, workspace: Any, writes: Any, vectors: Any, is_in_aren
         _wait_for_semaphore(batch.end_semaphore)
 
 
-_WORDS = "Buffer(int64, 1, 'C')"
-
-
-@compile_kernel(f"UniTuple(int64, 2)(int64, int64, {_WORDS}, {_WORDS}, {_WORDS}, {_WORDS}, {_WORDS}, int64)")
+@compile_kernel(f"UniTuple(int64, 2)(int64, int64, {WORDS}, {WORDS}, {WORDS}, {WORDS}, {WORDS}, int64)")
 def write_sockets(
     batch_address: int,
     workspace_address: int,
@@ -239,34 +253,38 @@ def write_sockets(
 ) -> tuple[int, int]:
     """Write to each socket its messages, and then the staged ranges of its queue. Start no write after `deadline_ns`.
 
-    `requests` has triples of the address of a `SocketState`, a message count and a queue of a `RangeTable`, whose
-    arrays are `queues` and `ranges`. `messages` has triples of an address, a size, and whether that is in the arena.
-    The last two values of each request are replaced by the accepted size and the flags. Return the union of the flags,
-    and the number of helper threads that the batch could have used.
+    `requests` has the rows of `send_queue`, whose handles are addresses of a `SocketState`. `queues` and `ranges` are
+    the arrays of a `RangeTable`. `messages` has triples of an address, a size, and whether that is in the arena.
+    Set `SENT_SIZE`, `SPLICED_END` and `FLAGS` of each request. Return the union of the flags, and the number of helper
+    threads that the batch could have used.
     """
     vector_count = len(messages) // 3 + ranges[0]
-    writes, vectors = np.empty(len(requests) // 3, WRITE), np.empty((vector_count, 2), np.int64)
+    writes, vectors = np.empty(len(requests) // WRITE_FIELD_COUNT, WRITE), np.empty((vector_count, 2), np.int64)
     is_in_arena, end, message, duration_ns = np.empty(vector_count, np.bool_), 0, 0, 0
     for index in range(len(writes)):
-        write = writes[index]
-        write.state_address, write.start, write.sent_size, write.flags = requests[3 * index], end, 0, 0
-        for _ in range(requests[3 * index + 1]):
+        write, request = writes[index], index * WRITE_FIELD_COUNT
+        write.state_address, write.start, write.sent_size, write.flags = requests[request + HANDLE], end, 0, 0
+        for _ in range(requests[request + BUFFER_COUNT]):
             vectors[end, 0], vectors[end, 1] = messages[message], messages[message + 1]
             is_in_arena[end], message, end = messages[message + 2], message + 3, end + 1
-        row = queues[requests[3 * index + 2] + FIRST]
+        row = queues[requests[request + QUEUE] + FIRST]
         while row:
             vectors[end, 0], vectors[end, 1] = ranges[row + ADDRESS], ranges[row + SIZE]
             is_in_arena[end], row, end = are_buffers_in_arena[ranges[row + BUFFER_INDEX]], ranges[row + NEXT], end + 1
         write.end, write.size = end, _count_bytes(vectors[write.start : end])
         is_sealed = get_socket_state(write.state_address).sending_key_address
         duration_ns += _WRITE_DURATION_NS + write.size // (_SEALED_BYTES_PER_NS if is_sealed else _PLAIN_BYTES_PER_NS)
-    batch = native.view_memory(batch_address, 1, BATCH)[0]
+    batch = view_memory(batch_address, 1, BATCH)[0]
     batch.deadline_ns = deadline_ns
     helper_count = min(duration_ns // _DURATION_PER_THREAD_NS, len(writes) - 1)
-    workspace = native.view_memory(workspace_address, 1, WORKSPACE)[0]
+    workspace = view_memory(workspace_address, 1, WORKSPACE)[0]
     _run_batch(batch, workspace, writes, vectors, is_in_arena, min(helper_count, batch.max_helper_count))
     flags = 0
     for index in range(len(writes)):
-        requests[3 * index + 1], requests[3 * index + 2] = writes[index].sent_size, writes[index].flags
-        flags |= writes[index].flags
+        write, request = writes[index], index * WRITE_FIELD_COUNT
+        requests[request + SENT_SIZE], requests[request + FLAGS] = write.sent_size, write.flags
+        requests[request + SPLICED_END] = (
+            get_socket_state(write.state_address).sent_size if write.flags & IS_SPLICED else 0
+        )
+        flags |= write.flags
     return flags, helper_count

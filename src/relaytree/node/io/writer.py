@@ -6,22 +6,23 @@ thread at a time, and no queue lies between a shaper and its socket.
 
 import ctypes
 import fcntl
-import itertools
 import os
 import threading
 from array import array
 from collections.abc import Sequence
+from itertools import compress
+from operator import attrgetter
 from typing import Protocol, cast
 
 import numpy as np
 import structlog
 
-from relaytree.node.core.buffers.send_queue import RangeTable, get_address
+from relaytree.node.core.buffers.send_queue import HANDLE, WRITE_FIELD_COUNT, RangeTable, get_address
 from relaytree.node.interface import Buffer
 from relaytree.node.io import native, write_kernels
 from relaytree.node.io.receive_arena import Block
 from relaytree.node.io.socket_state import SocketState
-from relaytree.node.io.write_kernels import BATCH, HAS_UNSENT_RECORDS, IS_SPLICED, MIN_SPLICE_SIZE, WORKSPACE
+from relaytree.node.io.write_kernels import BATCH, FLAGS, HAS_UNSENT_RECORDS, IS_SPLICED, SPLICED_END, WORKSPACE
 from relaytree.runtime.logs import flush_logs
 
 PIPE_SIZE = 1 << 20
@@ -33,12 +34,9 @@ _logger = structlog.get_logger()
 
 class WritableConnection(Protocol):
     state: SocketState
-    state_address: int
+    handle: int  # The address of `state`.
 
     def wait_for_writability(self) -> None: ...
-
-
-SocketWrite = tuple[WritableConnection, Sequence[Buffer], int]  # See `shaper.Write`.
 
 
 class _Workspace:
@@ -80,34 +78,29 @@ class BatchWriter:
         for name in ("start_semaphore", "end_semaphore"):
             native.libc.sem_init(ctypes.c_void_p(self._batch[name].ctypes.data), 0, 0)
         self._workspaces = [_Workspace()]  # The first is the event loop's.
+        self.connections: dict[int, WritableConnection] = {}  # By handle. Each adds and removes itself.
         self._helpers: list[threading.Thread] = []
         self._has_pipes = False  # They are opened when they are needed, because all pipes of a user share a limit.
 
-    def send_writes(self, writes: Sequence[SocketWrite], deadline_s: float) -> Sequence[int]:
+    def send_writes(self, writes: "array[int]", buffers: Sequence[Buffer], deadline_s: float) -> None:
         """Implements `Environment.send_writes`."""
-        requests, messages, table = array("q"), array("q"), self._ranges
-        for connection, buffers, queue in writes:
-            requests.extend((connection.state_address, len(buffers), queue))
-            for buffer in buffers:
-                messages.extend((get_address(buffer), len(buffer), _is_in_arena(buffer)))
+        messages, table = array("q"), self._ranges
+        for buffer in buffers:
+            messages.extend((get_address(buffer), len(buffer), _is_in_arena(buffer)))
         flags, helper_count = write_kernels.write_sockets(
             self._batch_address,
             self._workspaces[0].address,
-            requests,
+            writes,
             messages,
             table.queues,
             table.ranges,
             array("q", map(_is_in_arena, table.buffers)),
             int(1e9 * min(deadline_s, _MAX_DEADLINE_S)),
         )
-        sent_sizes = requests[1::3]
         if flags:
-            self._handle_flags(writes, requests[2::3])
-        if not self._has_pipes and max(sent_sizes) >= MIN_SPLICE_SIZE and not writes[0][0].state.sending_key_address:
-            self.open_pipes()
+            self._handle_flags(flags, writes, buffers)
         if len(self._helpers) < min(helper_count, self._max_helper_count):
             self._start_helper()
-        return sent_sizes
 
     def open_pipes(self) -> None:
         self._has_pipes = True
@@ -123,17 +116,22 @@ class BatchWriter:
         for workspace in self._workspaces:
             workspace.close()
 
-    def _handle_flags(self, writes: Sequence[SocketWrite], all_flags: Sequence[int]) -> None:
-        staged_blocks = _collect_blocks(self._ranges.buffers)
-        for (connection, buffers, _), flags in itertools.compress(zip(writes, all_flags, strict=True), all_flags):
-            if flags & IS_SPLICED:
-                for block in staged_blocks | _collect_blocks(buffers) if buffers else staged_blocks:
-                    block.spliced_streams[connection.state] = connection.state.sent_size
-            if flags & HAS_UNSENT_RECORDS:
-                connection.wait_for_writability()
-            if flags & write_kernels.HAS_SPLICE_ERROR:
-                for workspace in self._workspaces:
-                    workspace.report_splice_error()
+    def _handle_flags(self, flags: int, writes: "array[int]", buffers: Sequence[Buffer]) -> None:
+        connections = list(map(self.connections.__getitem__, writes[HANDLE::WRITE_FIELD_COUNT]))
+        if flags & IS_SPLICED:
+            ends = writes[SPLICED_END::WRITE_FIELD_COUNT]
+            streams = dict(compress(zip(map(attrgetter("state"), connections), ends, strict=True), ends))
+            for block in _collect_blocks([*self._ranges.buffers, *buffers]):
+                block.spliced_streams.update(streams)
+        if flags & HAS_UNSENT_RECORDS:
+            for connection, write_flags in zip(connections, writes[FLAGS::WRITE_FIELD_COUNT], strict=True):
+                if write_flags & HAS_UNSENT_RECORDS:
+                    connection.wait_for_writability()
+        if flags & write_kernels.HAS_SPLICE_ERROR:
+            for workspace in self._workspaces:
+                workspace.report_splice_error()
+        if flags & write_kernels.LACKS_PIPE and not self._has_pipes:
+            self.open_pipes()
 
     def _start_helper(self) -> None:
         workspace = _Workspace()

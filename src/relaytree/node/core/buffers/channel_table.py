@@ -104,12 +104,10 @@ class ChannelTable:
     def route_frames(self, data: Buffer, reads: "array[int]", first_read: int) -> RoutedFrames:
         """Buffer the next steady frames of `reads`, and stage them for the links. See `steady_kernel`."""
         ranges = self.ranges
-        buffer_index = ranges.add_buffer(data)
         read_index, full_slot, watched_count, listed_count = route_frames(
             data,
-            ranges.buffer_addresses[buffer_index],
             self.store_buffer(data),
-            buffer_index,
+            ranges.add_buffer(data),
             reads,
             first_read,
             self.slots,

@@ -13,9 +13,11 @@ from relaytree.jit.kernels import compile_function
 from relaytree.node.interface import Buffer
 
 # The fields of a row of `RangeTable.queues`, and of `RangeTable.ranges`. A row is named by its offset, and 0 is none.
-FIRST, LAST, STAGED_SIZE = range(3)
-ADDRESS, SIZE, BUFFER_INDEX, NEXT = range(4)
-QUEUE_FIELD_COUNT, RANGE_FIELD_COUNT = 3, 4
+FIRST, LAST, STAGED_SIZE, MESSAGE_SIZE = range(4)
+ADDRESS, SIZE, BUFFER_INDEX, BUFFER_OFFSET, NEXT = range(5)
+QUEUE_FIELD_COUNT, RANGE_FIELD_COUNT = 4, 5
+# The fields of a write. The connection with `HANDLE` gets `BUFFER_COUNT` buffers, and then the ranges of `QUEUE`.
+HANDLE, BUFFER_COUNT, QUEUE, SENT_SIZE, SHAPER_ADDRESS, WRITE_FIELD_COUNT = range(6)
 NO_QUEUE = 0
 NOT_SENT = -1  # Instead of the accepted size of a write that was not attempted.
 _INITIAL_RANGE_COUNT = 64
@@ -34,9 +36,9 @@ def can_stage_ranges(ranges: Any, count: int) -> bool:
 
 
 @compile_function
-def stage_range(queues: Any, ranges: Any, queue: int, buffer_index: int, address: int, size: int) -> None:
-    """A range that continues the queue's last one extends it."""
-    last = queues[queue + LAST]
+def stage_range(queues: Any, ranges: Any, queue: int, buffer_index: int, base: int, offset: int, size: int) -> None:
+    """`base` is the address of the buffer. A range that continues the queue's last one extends it."""
+    last, address = queues[queue + LAST], base + offset
     queues[queue + STAGED_SIZE] += size
     if last and ranges[last + ADDRESS] + ranges[last + SIZE] == address and ranges[last + BUFFER_INDEX] == buffer_index:
         ranges[last + SIZE] += size
@@ -44,11 +46,16 @@ def stage_range(queues: Any, ranges: Any, queue: int, buffer_index: int, address
     ranges[0] += 1
     queues[queue + LAST] = row = ranges[0] * RANGE_FIELD_COUNT
     ranges[row + ADDRESS], ranges[row + SIZE] = address, size
-    ranges[row + BUFFER_INDEX], ranges[row + NEXT] = buffer_index, 0
+    ranges[row + BUFFER_INDEX], ranges[row + BUFFER_OFFSET], ranges[row + NEXT] = buffer_index, offset, 0
     if last:
         ranges[last + NEXT] = row
     else:
         queues[queue + FIRST] = row
+
+
+@compile_function
+def clear_ranges(queues: Any, queue: int) -> None:
+    queues[queue + FIRST] = queues[queue + LAST] = queues[queue + STAGED_SIZE] = 0
 
 
 class RangeTable:
@@ -58,7 +65,6 @@ class RangeTable:
         self.queues = array("q", [0] * QUEUE_FIELD_COUNT)
         self.ranges = array("q", [0] * RANGE_FIELD_COUNT * _INITIAL_RANGE_COUNT)
         self.buffers: list[Buffer] = []
-        self.buffer_addresses: list[int] = []
         self._send_queues: list[SendQueue] = []
 
     def create_queue(self) -> "SendQueue":
@@ -70,7 +76,6 @@ class RangeTable:
         """Keep `buffer` until `release_buffers`, and return its index."""
         if not self.buffers or self.buffers[-1] is not buffer:
             self.buffers.append(buffer)
-            self.buffer_addresses.append(get_address(buffer))
         return len(self.buffers) - 1
 
     def reserve_ranges(self, count: int) -> None:
@@ -80,8 +85,7 @@ class RangeTable:
     def list_staged_buffers(self, queue: int) -> list[Buffer]:
         ranges, row, views = self.ranges, self.queues[queue + FIRST], []
         while row:
-            address, size, index, row = ranges[row : row + RANGE_FIELD_COUNT]
-            offset = address - self.buffer_addresses[index]
+            _, size, index, offset, row = ranges[row : row + RANGE_FIELD_COUNT]
             views.append(self.buffers[index][offset : offset + size])
         return views
 
@@ -92,46 +96,44 @@ class RangeTable:
                 queue.collect_messages()
         self.ranges[0] = 0
         self.buffers.clear()
-        self.buffer_addresses.clear()
 
 
 class SendQueue:
     """A buffer is one message, or consecutive frames. It must not change while it is queued."""
 
-    __slots__ = ("_message_bytes", "_queues", "_table", "messages", "row")
+    __slots__ = ("_queues", "_table", "messages", "row")
 
     def __init__(self, table: RangeTable, row: int) -> None:
         self._table, self._queues, self.row = table, table.queues, row
         self.messages: list[Buffer] = []  # Read-only.
-        self._message_bytes = 0
 
     def __bool__(self) -> bool:
-        return bool(self._message_bytes or self._queues[self.row + STAGED_SIZE])
+        return bool(self.messages or self._queues[self.row + STAGED_SIZE])
 
     @property
     def size_bytes(self) -> int:
-        return self._message_bytes + self._queues[self.row + STAGED_SIZE]
+        return self._queues[self.row + MESSAGE_SIZE] + self._queues[self.row + STAGED_SIZE]
 
     def append(self, buffer: Buffer) -> None:
         self.collect_messages().append(buffer)
-        self._message_bytes += len(buffer)
+        self._queues[self.row + MESSAGE_SIZE] += len(buffer)
 
     def prepend(self, buffer: Buffer) -> None:
         self.messages.insert(0, buffer)
-        self._message_bytes += len(buffer)
+        self._queues[self.row + MESSAGE_SIZE] += len(buffer)
 
     def collect_messages(self) -> list[Buffer]:
         """Turn the staged ranges into messages, and return `messages`."""
         queues, row = self._queues, self.row
         if queues[row + STAGED_SIZE]:
             self.messages += self._table.list_staged_buffers(row)
-            self._message_bytes += queues[row + STAGED_SIZE]
-            queues[row + FIRST] = queues[row + LAST] = queues[row + STAGED_SIZE] = 0
+            queues[row + MESSAGE_SIZE] += queues[row + STAGED_SIZE]
+            clear_ranges(queues, row)
         return self.messages
 
     def clear(self) -> None:
-        queues, row = self._queues, self.row
-        queues[row + FIRST] = queues[row + LAST] = queues[row + STAGED_SIZE] = self._message_bytes = 0
+        clear_ranges(self._queues, self.row)
+        self._queues[self.row + MESSAGE_SIZE] = 0
         self.messages.clear()
 
 

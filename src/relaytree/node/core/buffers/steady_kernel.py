@@ -4,8 +4,11 @@ import re
 import struct
 from typing import Any
 
+import numpy as np
+
 from relaytree.jit.integers import read_integer
 from relaytree.jit.kernels import compile_kernel
+from relaytree.jit.memory import WORDS, SharedRecord, define_fields, get_array_address, view_memory
 from relaytree.model.records import KEYFRAME_FLAG, MAX_FRAME_SIZE_BYTES
 from relaytree.node.core.buffers.send_queue import can_stage_ranges, stage_range
 from relaytree.node.core.wire import FRAME_HEADER_SIZE, FRAME_ROUTING_HEADER, MessageKind
@@ -13,9 +16,7 @@ from relaytree.node.core.wire import FRAME_HEADER_SIZE, FRAME_ROUTING_HEADER, Me
 STAGE_SIZE = 128  # A power of two.
 # The fields of a slot's row in `ChannelTable.routes`. The rows of its queues in the `RangeTable` follow.
 IS_WATCHED, HAS_LIST_QUEUES, QUEUE_COUNT, ROUTE_HEADER_SIZE = range(4)
-# The fields of a read. `SOURCE` is `NO_SOURCE` if the read continues a message.
-SOURCE, OFFSET, END, READ_FIELD_COUNT = range(4)
-NO_SOURCE = -1
+LINK_ADDRESS, OFFSET, END, READ_FIELD_COUNT = range(4)  # The fields of a read. The link is a `ReceiveState`.
 
 
 def _list_field_offsets(layout: struct.Struct) -> list[int]:
@@ -25,16 +26,46 @@ def _list_field_offsets(layout: struct.Struct) -> list[int]:
 
 _KIND, _CHANNEL, _WATERMARK, _FLAGS, _LENGTH, _SEQUENCE = _list_field_offsets(FRAME_ROUTING_HEADER)
 _FRAME_KIND = int(MessageKind.FRAME)
-_WORDS = "Buffer(int64, 1, 'C')"
+
+
+@define_fields
+class ReceiveState(SharedRecord):
+    """Of a link from a parent."""
+
+    source: int
+    receive_time_s: float  # Silence counts from here.
+    received_size: int  # Bytes since the handshake.
+    is_silent: bool
+    is_inside_message: bool  # The parser has the start of a message, which the next bytes continue.
+
+
+_RECEIVE_STATE = np.dtype(ReceiveState)
+
+
+@compile_kernel(f"UniTuple(int64, 2)({WORDS}, int64, float64, float64)")
+def record_reads(reads: Any, first_read: int, recent_time_s: float, now_s: float) -> tuple[int, int]:
+    """Count the bytes of `reads` and note their time, up to a link that is silent or had none after `recent_time_s`.
+
+    Return the index of that read, and the sum of the counted bytes.
+    """
+    total_size = 0
+    for read_index in range(first_read, len(reads) // READ_FIELD_COUNT):
+        row = read_index * READ_FIELD_COUNT
+        link = view_memory(reads[row + LINK_ADDRESS], 1, _RECEIVE_STATE)[0]
+        if link.is_silent or link.receive_time_s < recent_time_s:
+            return read_index, total_size
+        link.receive_time_s, size = now_s, reads[row + END] - reads[row + OFFSET]
+        link.received_size += size
+        total_size += size
+    return len(reads) // READ_FIELD_COUNT, total_size
 
 
 @compile_kernel(
-    f"UniTuple(int64, 4)(Buffer(uint8, 1, 'C', readonly=True), int64, int64, int64, {_WORDS}, int64, "
-    f"{', '.join([_WORDS] * 8)}, int64, {_WORDS}, {_WORDS}, {_WORDS}, {_WORDS})"
+    f"UniTuple(int64, 4)(Buffer(uint8, 1, 'C', readonly=True), int64, int64, {WORDS}, int64, "
+    f"{', '.join([WORDS] * 8)}, int64, {', '.join([WORDS] * 4)})"
 )
 def route_frames(
     data: Any,
-    address: int,
     position: int,
     buffer_index: int,
     reads: Any,
@@ -55,18 +86,20 @@ def route_frames(
 ) -> tuple[int, int, int, int]:
     """Take the next live frames of steady channels from `data`, and raise the `OFFSET` of `reads` past them.
 
-    `data` is at `address`, at `position` in the `ChannelTable`, and at `buffer_index` in the `RangeTable`. The arrays
+    `data` is at `position` in the `ChannelTable`, and at `buffer_index` in the `RangeTable`. The arrays
     are those of the two tables. Return the index of the first read with a rest; the slot of its next frame if an array
     has no room for that, or else 0; and how many `watched_offsets` and `listed_offsets` of frames are set.
     """
     watched_count = listed_count = 0
+    address = get_array_address(np.frombuffer(data, np.uint8))
     for read_index in range(first_read, len(reads) // READ_FIELD_COUNT):
         row = read_index * READ_FIELD_COUNT
-        source, offset, end = reads[row + SOURCE], reads[row + OFFSET], reads[row + END]
+        link = view_memory(reads[row + LINK_ADDRESS], 1, _RECEIVE_STATE)[0]
+        source, offset, end = link.source, reads[row + OFFSET], reads[row + END]
         if offset < 0 or end > len(data):
             raise IndexError("a read is outside of data")
         full_slot = 0
-        while offset + FRAME_HEADER_SIZE <= end and data[offset + _KIND] == _FRAME_KIND:
+        while not link.is_inside_message and offset + FRAME_HEADER_SIZE <= end and data[offset + _KIND] == _FRAME_KIND:
             channel, length = read_integer(data, offset + _CHANNEL, 2), read_integer(data, offset + _LENGTH, 4)
             size = FRAME_HEADER_SIZE + length
             if offset + size > end or length > MAX_FRAME_SIZE_BYTES or channel >= len(slots):
@@ -94,7 +127,7 @@ def route_frames(
             if data[offset + _FLAGS] & KEYFRAME_FLAG:
                 keyframe_sequences[slot] = sequence
             for index in range(route + ROUTE_HEADER_SIZE, route + ROUTE_HEADER_SIZE + queue_count):
-                stage_range(queues, ranges, routes[index], buffer_index, address + offset, size)
+                stage_range(queues, ranges, routes[index], buffer_index, address, offset, size)
             watched_offsets[watched_count] = listed_offsets[listed_count] = offset
             watched_count += routes[route + IS_WATCHED]
             listed_count += routes[route + HAS_LIST_QUEUES]

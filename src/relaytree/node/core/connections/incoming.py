@@ -1,9 +1,11 @@
 """The links from parents: following the plan, connecting, receiving, pings and failure detection."""
 
 import math
-from collections.abc import Iterable, Sequence
+from array import array
+from collections.abc import Iterable
 
 from relaytree.model.refusal import Refusal
+from relaytree.node.core.buffers.steady_kernel import LINK_ADDRESS, READ_FIELD_COUNT, record_reads
 from relaytree.node.core.forwarding import clock_notices, frames, stale_frames
 from relaytree.node.core.links.shaper import TOKEN_WAIT_DURATION_S, Connection
 from relaytree.node.core.state import ROUND_TRIP_SAMPLE_COUNT, IncomingLink, NodeState, Phase
@@ -48,6 +50,7 @@ class IncomingLinkManager:
         self.partial_links: set[IncomingLink] = set()  # Their last read ended inside a message, such as a keyframe.
         # The longest recent stall of the node. It means an overloaded machine, to which repairs would only add load.
         self._stall_s = self._stall_time_s = 0.0
+        self._links_by_address: dict[int, IncomingLink] = {}
         # Of the present call of `receive_from_sources`.
         self._read_time_s = 0.0
         self._parsed_links: dict[IncomingLink, None] = {}
@@ -84,19 +87,20 @@ class IncomingLinkManager:
         link.failure_count += 1
         self.reconnect_times_s[link] = node.clock() + delay_s * node.generator.uniform(0.75, 1.25)
 
-    def receive_from_sources(self, data: Buffer, reads: Sequence[frames.Read], now_s: float) -> None:
-        """Handle the ranges `reads` of `data`, which must never change. Each link occurs at most once.
+    def receive_from_sources(self, data: Buffer, reads: "array[int]", now_s: float) -> None:
+        """Handle ranges of `data`, which must never change. `reads` has the rows of `steady_kernel`, one per link.
 
         A link with invalid bytes is closed. Its `LinkProtocolError` is raised after the other reads are handled.
         """
-        recent_time_s, total_size = now_s - stale_frames.MIN_SILENCE_S, 0
-        for link, offset, end in reads:
-            if link.receive_time_s < recent_time_s or link.is_silent:
-                self._end_silence(link, now_s - link.receive_time_s)
-            link.receive_time_s, size = now_s, end - offset
-            link.received_size += size
-            total_size += size
-        self._node.counters.received_bytes += total_size
+        index = 0
+        while True:
+            index, size = record_reads(reads, index, now_s - stale_frames.MIN_SILENCE_S, now_s)
+            self._node.counters.received_bytes += size
+            if index * READ_FIELD_COUNT == len(reads):
+                break
+            link = self._links_by_address[reads[index * READ_FIELD_COUNT + LINK_ADDRESS]]
+            self._end_silence(link, now_s - link.receive_time_s)
+            link.receive_time_s = now_s
         self._read_time_s = now_s
         frames.forward_steady_frames(self._node, data, reads, self._handle_rest)
         while self._parsed_links:
@@ -121,8 +125,9 @@ class IncomingLinkManager:
             link.is_silent = False
             self._handle_reachable_source(link)
 
-    def _handle_rest(self, link: IncomingLink, data: Buffer, offset: int, end: int) -> int:
+    def _handle_rest(self, link_address: int, data: Buffer, offset: int, end: int) -> int:
         """Take a message that is incomplete or no steady frame, and those up to the next frame. Return their end."""
+        link = self._links_by_address[link_address]
         if link.connection is None:  # An earlier read was invalid.
             return end
         parser, now_s = link.parser, self._read_time_s
@@ -130,8 +135,10 @@ class IncomingLinkManager:
             while True:
                 is_continued = parser.missing_size > 0
                 message, offset = parser.read_message(data, offset, end)
+                link.is_inside_message = parser.missing_size > 0
                 if message is not None and is_continued and message[0] == MessageKind.FRAME:
-                    frames.forward_steady_frames(self._node, message, [(link, 0, len(message))], self._handle_frame)
+                    reads = array("q", [link_address, 0, len(message)])
+                    frames.forward_steady_frames(self._node, message, reads, self._handle_frame)
                 elif message is not None:
                     self._handle_parent_message(link, message, now_s)
                 if offset == end or (data[offset] == MessageKind.FRAME and not parser.missing_size):
@@ -143,8 +150,8 @@ class IncomingLinkManager:
         self._parsed_links[link] = None
         return offset
 
-    def _handle_frame(self, link: IncomingLink, frame: Buffer, _offset: int, end: int) -> int:
-        self._handle_parent_message(link, bytes(frame), self._read_time_s)
+    def _handle_frame(self, link_address: int, frame: Buffer, _offset: int, end: int) -> int:
+        self._handle_parent_message(self._links_by_address[link_address], bytes(frame), self._read_time_s)
         return end
 
     def _handle_parent_message(self, link: IncomingLink, data: bytes, now_s: float) -> None:
@@ -208,6 +215,7 @@ class IncomingLinkManager:
         for source, row in rows.items():
             if source not in links:
                 links[source] = IncomingLink(source, row)
+                self._links_by_address[links[source].address] = links[source]
             elif links[source].row is row:
                 continue
             link = links[source]
@@ -223,6 +231,7 @@ class IncomingLinkManager:
             link = self._node.incoming_links.pop(source)
             self._disconnect_source(link)
             self.reconnect_times_s.pop(link, None)
+            del self._links_by_address[link.address]
 
     def close_if_unused(self, link: IncomingLink) -> None:
         """Also abandon a handshake. With a paused source, its timeout would delay the release of the reservation."""

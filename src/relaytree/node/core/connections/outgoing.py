@@ -1,9 +1,12 @@
 """The links to children: following the plan, accepting, flushing, heartbeats and failure detection."""
 
 import math
+from array import array
 from collections.abc import Iterable
 
+from relaytree.node.core.buffers.send_queue import BUFFER_COUNT, QUEUE, SENT_SIZE, SHAPER_ADDRESS, WRITE_FIELD_COUNT
 from relaytree.node.core.forwarding import overdrafts, paced_subscriptions, rate_requests, replays
+from relaytree.node.core.links.flush_kernels import finish_writes, start_writes
 from relaytree.node.core.links.shaper import TOKEN_WAIT_DURATION_S, Connection, Shaper
 from relaytree.node.core.state import NodeState, OutgoingLink
 from relaytree.node.core.subscriptions.downstream import DownstreamManager
@@ -35,6 +38,7 @@ class OutgoingLinkManager:
         self._epoch: int | None = None  # Until `handle_epoch` returns, the previous one.
         # The bucket of a deleted link is kept, so that deleting and adding a link gives no second burst.
         self._shapers: dict[int, Shaper] = {}
+        self._index_active_links()
 
     def handle_epoch(self, have_rows_changed: bool, have_envelopes_changed: bool) -> None:
         node = self._node
@@ -83,7 +87,8 @@ class OutgoingLinkManager:
         if link.shaper.connection is not None:
             link.shaper.connection.close()
         link.reset_connection()
-        self._node.active_outgoing_links.pop(link, None)
+        if link in self._node.active_outgoing_links:
+            self._deactivate_link(link)
 
     def delete_links(self, targets: Iterable[int]) -> None:
         for target in targets:
@@ -97,6 +102,7 @@ class OutgoingLinkManager:
         link.receive_time_s = now_s + SPARSE_PING_DELAY_S if link.heartbeats.is_sparse else now_s
         if link not in self._node.active_outgoing_links:
             self._node.active_outgoing_links[link] = None
+            self._index_active_links()
             self._node.checks.request_check(now_s)
         while offset < end:
             if not link.parser.missing_size and data[offset] != MessageKind.CONTROL:
@@ -110,6 +116,16 @@ class OutgoingLinkManager:
                     link.shaper.connection.confirm_consumption(message.received_size)
                 self._downstreams.handle_message(link, message)
 
+    def _deactivate_link(self, link: OutgoingLink) -> None:
+        del self._node.active_outgoing_links[link]
+        self._index_active_links()
+
+    def _index_active_links(self) -> None:
+        """Create the arguments of the compiled flush."""
+        self._links_by_address = {link.shaper.address: link for link in self._node.active_outgoing_links}
+        self._shaper_addresses = array("q", self._links_by_address)
+        self._rows = self._shaper_addresses[:]
+
     def _update_links(self, have_envelopes_changed: bool) -> None:
         node = self._node
         rows, links = node.plan.outgoing_links, node.outgoing_links
@@ -121,6 +137,7 @@ class OutgoingLinkManager:
                     self._shapers[target] = Shaper(node.clock, queue, is_new_link=self._epoch is not None)
                 links[target] = OutgoingLink(target, row, self._shapers[target])
                 links[target].shaper.set_rate(row.limit_kbps)
+                links[target].shaper.heartbeat_time_s = 0.0
             link = links[target]
             if link.has_been_connected and row.limit_kbps < link.row.limit_kbps:
                 link.is_balance_uncertain = True
@@ -133,36 +150,54 @@ class OutgoingLinkManager:
         `read_time_s` is when the connections were read. After a pause since then, they must be read again first,
         because a link that its target has closed may have lost its reservation.
         """
-        delay_s, writes, writing_shapers = math.inf, [], []
-        for link in self._node.active_outgoing_links:
-            if link.paced_queues:
-                delay_s = min(delay_s, paced_subscriptions.release_messages(self._node, link, now_s))
-            if link.overdrafts:
-                delay_s = min(delay_s, overdrafts.release_messages(self._node, link, now_s))
-            if link.deferred_frames.deferrals or link.deferred_frames.size_bytes:
-                delay_s = min(delay_s, replays.release_live_frames(self._node, link, now_s))
-        for link in self._node.active_outgoing_links:
+        node, table = self._node, self._node.channel_table.ranges
+        delay_s = self._release_held_frames(now_s) if node.holding_links else math.inf
+        links, rows, writes = self._links_by_address, self._rows, self._rows * WRITE_FIELD_COUNT
+        end, row_count = start_writes(self._shaper_addresses, table.queues, now_s, writes, rows)
+        buffers: list[Buffer] = []
+        idle_rows = []
+        for row in rows[:row_count]:
+            link = links[writes[row + SHAPER_ADDRESS]]
             shaper = link.shaper
-            if shaper.has_backlog or shaper.queue:
-                # The child measures its lag by them, so requested frames without one would look like a queue.
-                if link.heartbeat_time_s <= now_s and (shaper.queue or not shaper.backlog_bytes):
-                    shaper.queue.prepend(self._node.create_heartbeat(link))
-                if (write := shaper.start_flush(now_s)) is not None:
-                    writes.append(write)
-                    writing_shapers.append(shaper)
-                else:
-                    delay_s = min(delay_s, shaper.compute_flush_delay_s(now_s))
-                    if shaper.backlog_bytes:
-                        self.token_wait_end_s = now_s + TOKEN_WAIT_DURATION_S
-        if writes:
-            sent_sizes = self._node.environment.send_writes(writes, read_time_s + _MAX_READ_AGE_S)
-            for shaper, sent_size in zip(writing_shapers, sent_sizes, strict=True):
-                if (link_delay_s := shaper.finish_flush(sent_size, now_s)) < delay_s:
-                    delay_s = link_delay_s
+            # The child measures its lag by them, so requested frames without one would look like a queue.
+            if shaper.heartbeat_time_s <= now_s and (shaper.queue or not shaper.backlog_bytes):
+                shaper.queue.prepend(node.create_heartbeat(link))
+            if (write := shaper.start_flush(now_s)) is not None:
+                writes[row + BUFFER_COUNT], writes[row + QUEUE] = len(write[0]), write[1]
+                buffers += write[0]
+            else:
+                idle_rows.append(row)
+                delay_s = min(delay_s, shaper.compute_flush_delay_s(now_s))
                 if shaper.backlog_bytes:
                     self.token_wait_end_s = now_s + TOKEN_WAIT_DURATION_S
-        if self._node.channel_table.ranges.buffers:
-            self._node.channel_table.ranges.release_buffers()
+        del writes[end:]
+        while idle_rows:
+            del writes[(row := idle_rows.pop()) : row + WRITE_FIELD_COUNT]
+        if writes:
+            node.environment.send_writes(writes, buffers, read_time_s + _MAX_READ_AGE_S)
+            for row in rows[: finish_writes(table.queues, node.clock(), writes, rows)]:
+                shaper = links[writes[row + SHAPER_ADDRESS]].shaper
+                delay_s = min(delay_s, shaper.finish_flush(writes[row + SENT_SIZE], now_s))
+                if shaper.backlog_bytes:
+                    self.token_wait_end_s = now_s + TOKEN_WAIT_DURATION_S
+        if table.buffers:
+            table.release_buffers()
+        return delay_s
+
+    def _release_held_frames(self, now_s: float) -> float:
+        """Return the delay until the next call."""
+        node, delay_s = self._node, math.inf
+        for link in list(node.holding_links):
+            has_deferrals = link.deferred_frames.deferrals or link.deferred_frames.size_bytes
+            if not (link.paced_queues or link.overdrafts or has_deferrals):
+                del node.holding_links[link]
+            elif link in node.active_outgoing_links:
+                if link.paced_queues:
+                    delay_s = min(delay_s, paced_subscriptions.release_messages(node, link, now_s))
+                if link.overdrafts:
+                    delay_s = min(delay_s, overdrafts.release_messages(node, link, now_s))
+                if link.deferred_frames.deferrals or link.deferred_frames.size_bytes:
+                    delay_s = min(delay_s, replays.release_live_frames(node, link, now_s))
         return delay_s
 
     def handle_own_stall(self, stall_s: float) -> None:
@@ -178,7 +213,7 @@ class OutgoingLinkManager:
             shaper = link.shaper
             timeout_s = CHILD_TIMEOUT_S if link.row.limit_kbps else UNPLANNED_CHILD_TIMEOUT_S
             if not (link.downstreams or shaper.queue or shaper.backlog_bytes or link.deferred_prepares):
-                del node.active_outgoing_links[link]
+                self._deactivate_link(link)
                 link.withdraw_rate_request()
                 continue
             max_backlog_bytes = shaper.bucket.rate * CHILD_TIMEOUT_S + MAX_FRAME_MESSAGE_SIZE

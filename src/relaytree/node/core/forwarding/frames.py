@@ -8,10 +8,10 @@ import msgspec
 from relaytree.model.records import KEYFRAME_FLAG
 from relaytree.node.core.buffers.fragments import PartialFrame
 from relaytree.node.core.buffers.paced_queue import PacingState
-from relaytree.node.core.buffers.steady_kernel import NO_SOURCE, OFFSET, READ_FIELD_COUNT, SOURCE
+from relaytree.node.core.buffers.steady_kernel import END, LINK_ADDRESS, OFFSET, READ_FIELD_COUNT
 from relaytree.node.core.forwarding import histories, paced_subscriptions, replays, spare_rates
 from relaytree.node.core.forwarding.stale_frames import check_frame_staleness
-from relaytree.node.core.state import Channel, Downstream, IncomingLink, NodeState, Upstream
+from relaytree.node.core.state import Channel, Downstream, NodeState, Upstream
 from relaytree.node.core.wire import (
     EXCESS_WATERMARK,
     FRAGMENT_RANGE,
@@ -26,33 +26,28 @@ from relaytree.node.core.wire import (
 )
 from relaytree.node.interface import RECORD_OFFSET, Buffer
 
-Read = tuple[IncomingLink, int, int]  # The link received a buffer's bytes from an offset to an end.
-
 _unpack_header = FRAME_ROUTING_HEADER.unpack_from
 
 
 def forward_steady_frames(
-    node: NodeState, data: Buffer, reads: Sequence[Read], handle_rest: Callable[[IncomingLink, Buffer, int, int], int]
+    node: NodeState, data: Buffer, reads: "array[int]", handle_rest: Callable[[int, Buffer, int, int], int]
 ) -> None:
     """The hot path: forward the live frames of steady channels in `reads`, whose links are distinct.
 
     A steady channel has one healthy upstream and no waiting request, so no state depends on its frames. At any other
-    message, `handle_rest` gets the rest of the read, and returns the offset at which the hot path continues.
+    message, `handle_rest` gets the link's address and the rest of the read, and returns where the hot path continues.
     """
-    rows, index = array("q"), 0
-    for link, offset, end in reads:
-        rows.extend((NO_SOURCE if link.parser.missing_size else link.source, offset, end))
-    while index < len(reads):
-        index, can_continue, watched_offsets, listed_offsets = node.channel_table.route_frames(data, rows, index)
+    index, count = 0, len(reads) // READ_FIELD_COUNT
+    while index < count:
+        index, can_continue, watched_offsets, listed_offsets = node.channel_table.route_frames(data, reads, index)
         if listed_offsets:
             _append_to_lists(node, data, listed_offsets)
         if watched_offsets:
             deliver_frames(node, data, watched_offsets)
-        if index < len(reads) and not can_continue:
-            (link, _, end), row = reads[index], index * READ_FIELD_COUNT
-            offset = handle_rest(link, data, rows[row + OFFSET], end)
-            rows[row + SOURCE], rows[row + OFFSET] = link.source, offset
-            index += offset == end
+        if index < count and not can_continue:
+            row = index * READ_FIELD_COUNT
+            reads[row + OFFSET] = handle_rest(reads[row + LINK_ADDRESS], data, reads[row + OFFSET], reads[row + END])
+            index += reads[row + OFFSET] == reads[row + END]
 
 
 def _append_to_lists(node: NodeState, data: Buffer, offsets: Sequence[int]) -> None:

@@ -49,6 +49,7 @@ def start_pacing(
         queue = PacedQueue(now_s, (downstream.next_sequence or 0, downstream.next_offset))
         queue.has_takeover = has_takeover
         downstream.paced_queue = downstream.link.paced_queues[downstream] = queue
+        node.holding_links[downstream.link] = None
         replays.update_queues(node, channel)
         for frame in backlog:
             age_ms = 1000 * now_s - channel.clocks.read_ingest_time_us(frame) / 1000

@@ -197,4 +197,5 @@ def _queue_frame(
             outage_age_s = (downstream.channel.buffer.last_sequence + 1 - frame_range.first_sequence) / fps
             deadline_s = min(deadline_s, node.clock() + REPAIR_DURATION_S - outage_age_s)
         deferrals[downstream.channel.index] = Deferral(deadline_s)
+        node.holding_links[downstream.link] = None
         update_queues(node, downstream.channel)

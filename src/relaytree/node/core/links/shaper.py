@@ -16,6 +16,7 @@ from relaytree.model.sizing import BURST_DURATION_S, BURST_SIZE_BYTES, Load, com
 from relaytree.model.token_bucket import TokenBucket
 from relaytree.node.core.buffers.replay_queue import QueuedFrame, ReplayQueue
 from relaytree.node.core.buffers.send_queue import NO_QUEUE, NOT_SENT, SendQueue
+from relaytree.node.core.links.flush_kernels import ShaperState, charge_write, compute_wire_size, has_tokens
 from relaytree.node.core.wire import (
     FRAGMENT_HEADER_SIZE,
     FRAME_ROUTING_HEADER,
@@ -52,11 +53,13 @@ _LIVE_KINDS = MessageKind.FRAME, MessageKind.LIVE_FRAGMENT
 
 
 class Connection(Protocol):
+    handle: int  # Identifies it to `Environment.send_writes`.
+    # A write is divided into records of at most this size, each of which adds this overhead.
+    record_size_bytes: int
+    record_overhead_bytes: int
+
     def send_buffers(self, buffers: Sequence[Buffer]) -> int:
         """Write without blocking, and return the number of bytes that were accepted."""
-
-    def compute_wire_size(self, size: int) -> int:
-        """Return the TCP payload size of one write of `size` bytes."""
 
     def set_unsent_limit(self, size: int) -> None: ...
 
@@ -69,8 +72,7 @@ class Connection(Protocol):
     def close(self) -> None: ...
 
 
-# The connection is to be given the buffers, and then the staged ranges of the queue with that row.
-Write = tuple[Connection, Sequence[Buffer], int]
+Write = tuple[Sequence[Buffer], int]  # The buffers, and then the staged ranges of the queue with that row.
 
 
 def _get_frame_key(message: Buffer) -> tuple[int, int] | None:
@@ -81,23 +83,21 @@ def _get_frame_key(message: Buffer) -> tuple[int, int] | None:
     return channel, sequence
 
 
-class Shaper:
+class Shaper(ShaperState):
     def __init__(self, clock: Clock, queue: SendQueue, is_new_link: bool) -> None:
         self._clock = clock
         # A link that is older than this process starts empty: a previous process may have sent a burst of any size.
-        self.bucket = TokenBucket(clock())
+        self.bucket = self.shared_bucket  # The field would create an object at each access.
         self._max_capacity = 0.0 if is_new_link else math.inf
         self.rate_kbps = 0
-        self.sent_bytes = self.write_count = 0
         self.write_time_s = -math.inf
         self.live_bytes = 0  # Counts what `queue` has received, but only while `has_backlog` holds.
         self.replay_start: tuple[float, int] | None = None  # While requested frames wait: the time and `live_bytes`.
         self.empty_time_s = -math.inf  # Of the latest check that found no backlog waiting for tokens.
         self.burst_end_s = -math.inf  # Until this time, a backlog results from what the publishers sent.
         self.connection: Connection | None = None
-        self.queue = queue
-        self._write_size = self._wire_size = 0  # Of the write that has started.
-        self.has_backlog = False  # A flush is required even if `queue` is empty.
+        self.queue, self.queue_row = queue, queue.row
+        self._write_size = 0  # Of the write from the backlog that has started.
         self.backlog_bytes = 0
         self._backlog: deque[Buffer] = deque()
         self._is_inside_message = False  # The first item of the backlog is the rest of a partly sent message.
@@ -136,16 +136,14 @@ class Shaper:
         self._backlog.clear()
         self.has_backlog, self.backlog_bytes, self.replay_queue = False, 0, ReplayQueue()
         self._is_inside_message = False
+        self.handle = 0 if connection is None else connection.handle
         if connection is not None:
+            self.record_size_bytes = connection.record_size_bytes
+            self.record_overhead_bytes = connection.record_overhead_bytes
             connection.set_unsent_limit(self._unsent_limit)
 
     def charge_bytes(self, size: int) -> None:
-        # The time is read after the write. A process that was descheduled before it earns no tokens for that time.
-        now_s = self._clock()
-        self.bucket.consume_tokens(now_s, size)
-        self.sent_bytes += size
-        self.write_count += 1
-        self.write_time_s = now_s
+        charge_write(self, size, self._clock())
 
     def is_socket_limited(self, now_s: float) -> bool:
         """Return whether the backlog waits for the socket, which means for the network or the receiver."""
@@ -206,37 +204,34 @@ class Shaper:
 
     def start_flush(self, now_s: float) -> Write | None:
         """Return what the bucket allows. Its result must reach `finish_flush` before anything else is queued."""
-        connection, queue = self.connection, self.queue
-        assert connection is not None
-        if not self.has_backlog:
-            self._write_size = size = queue.size_bytes
-            self._wire_size = wire_size = connection.compute_wire_size(size)
-            if wire_size <= self.bucket.tokens or wire_size <= self.bucket.refill_tokens(now_s):
-                return connection, queue.messages, queue.row
+        assert self.connection is not None
+        if not self.has_backlog and has_tokens(self, self.queue.size_bytes, now_s):
+            return self.queue.messages, self.queue_row
         self._move_queue_to_backlog()
         self.bucket.refill_tokens(now_s)
         if self._is_last_write_short:  # The bucket may have refilled while the process was stopped.
             self._limit_tokens()
         tokens = self.bucket.tokens
-        budget = 2 * int(tokens) - connection.compute_wire_size(int(tokens)) if tokens > 0 else 0
+        budget = 2 * int(tokens) - compute_wire_size(self, int(tokens)) if tokens > 0 else 0
         if not self.is_socket_limited(now_s):
             self._add_fragments(budget, now_s)
         if not self._backlog or budget <= 0:
             return None
         buffers, self._write_size = self._select_buffers(budget)
-        return connection, buffers, NO_QUEUE
+        return buffers, NO_QUEUE
 
     def finish_flush(self, sent_size: int, now_s: float) -> float:
         """Return the delay until the next flush, which is infinite if nothing is left."""
-        if sent_size == self._write_size and not self.has_backlog:
-            self.charge_bytes(self._wire_size)
+        write_size = self._write_size if self.has_backlog else self.queue.size_bytes
+        if sent_size == write_size and not self.has_backlog:
+            self.charge_bytes(compute_wire_size(self, sent_size))
             self.queue.clear()
             return math.inf
         if sent_size == NOT_SENT:
             return 0.0
         assert self.connection is not None
         self._move_queue_to_backlog()
-        is_complete = self._finish_write(self.connection, sent_size, self._write_size)
+        is_complete = self._finish_write(self.connection, sent_size, write_size)
         return self.compute_flush_delay_s(now_s) if is_complete else 0.0
 
     def _move_queue_to_backlog(self) -> None:
@@ -283,7 +278,7 @@ class Shaper:
         """Remove `sent_size` bytes from the backlog, and return whether the connection accepted all `size` bytes."""
         was_limited = self.is_socket_limited(self._clock())
         if sent_size:
-            self.charge_bytes(connection.compute_wire_size(sent_size))
+            self.charge_bytes(compute_wire_size(self, sent_size))
         self.backlog_bytes -= sent_size
         backlog, remaining_size = self._backlog, sent_size
         while remaining_size and remaining_size >= len(backlog[0]):

@@ -241,7 +241,7 @@ class DownstreamManager:
             self._displace_subscriptions(link, request, load, limit_kind)
         total_load = admission.add_load(link.load, load)
         if kind is RequestKind.MOVE and request.channel in node.plan.transferred_channels and link.row.limit_kbps:
-            link.overdrafts[request.channel] = Overdraft()
+            link.overdrafts[request.channel], node.holding_links[link] = Overdraft(), None
         elif (refusal := self._check_capacity(link, total_load, limit_kind)) is not None:
             self._send_refusal(link, request.channel, request.subscription_id, refusal)
             return None

@@ -10,7 +10,14 @@ from OpenSSL import SSL
 
 from relaytree.model.errors import InputError
 from relaytree.node.io.connections import PlainConnection
-from relaytree.node.io.record_kernels import HEADER, MAX_RECORD_BYTES, KeyState, TrafficKey, compute_sealed_size
+from relaytree.node.io.record_kernels import (
+    HEADER,
+    MAX_PLAINTEXT_BYTES,
+    MAX_RECORD_BYTES,
+    RECORD_OVERHEAD_BYTES,
+    KeyState,
+    TrafficKey,
+)
 from relaytree.node.io.tls.session import TlsSession, create_context
 from relaytree.node.io.write_kernels import SEAL_BUFFER_SIZE
 from relaytree.runtime.config import CA_CERTIFICATE_FILE, IDENTITY_FILE, get_process_directory
@@ -38,6 +45,8 @@ class LinkCredentials:
 class TlsConnection(PlainConnection):
     """OpenSSL does the handshake. The compiled reads and writes then protect the records with its keys."""
 
+    record_size_bytes, record_overhead_bytes = MAX_PLAINTEXT_BYTES, RECORD_OVERHEAD_BYTES
+
     def __init__(self, tcp_socket: socket.socket, session: TlsSession) -> None:
         super().__init__(tcp_socket)
         self._session = session
@@ -60,6 +69,3 @@ class TlsConnection(PlainConnection):
         self._buffers = np.empty(SEAL_BUFFER_SIZE, np.uint8), np.empty(MAX_RECORD_BYTES, np.uint8)
         self.state.sending_key_address, self.state.receiving_key_address = (key.address for key in self._keys)
         self.state.unsent_address, self.state.incomplete_address = (buffer.ctypes.data for buffer in self._buffers)
-
-    def compute_wire_size(self, size: int) -> int:
-        return compute_sealed_size(size)
