@@ -35,10 +35,11 @@ class ScriptedConnection:
             time_s = max(loop.time() + self._network.delay_s, self._network.resume_times_s.get(self.site, 0.0))
             loop.call_at(time_s, self._messages.put_nowait, answer)
 
-    async def receive(self):
-        if (message := await self._messages.get()) is None:
-            raise ConnectionResetError
-        return message
+    async def dispatch_messages(self, handle_message):
+        while (message := await self._messages.get()) is not None:
+            if handle_message(message):
+                return
+        raise ConnectionResetError
 
     def has_recent_data(self, _max_age_s: float) -> bool:
         return False

@@ -11,6 +11,7 @@ from relaytree.controller.frontend.update_builder import MAX_BROADCAST_NODE_COUN
 from relaytree.model.node_plan import NodeUpdate
 from relaytree.model.plan import create_empty_plan
 from relaytree.model.plan_delta import PlanDelta, compute_delta, compute_snapshot
+from relaytree.runtime.messages import LENGTH_PREFIX
 from tests.support import planning
 from tests.support.plan_validation import validate_plan
 from tests.support.plans import create_topology
@@ -25,7 +26,7 @@ async def test_epoch_that_does_not_affect_a_node_waits_for_its_next_request(monk
     distributor.apply_delta(compute_snapshot(plan), "hash")
     messages = {EDGE: [], WAITING_EDGE: []}
     for node, sent in messages.items():
-        connection = SimpleNamespace(is_closed=False, backlog_bytes=0, send=sent.append)
+        connection = SimpleNamespace(is_closed=False, backlog_bytes=0, send=id, send_encoded=sent.append)
         distributor.add_session(node, NodeSession(connection, incarnation=1, epoch=1, last_message_time_s=0.0))
     distributor.waiting_nodes.add(WAITING_EDGE)
 
@@ -35,7 +36,9 @@ async def test_epoch_that_does_not_affect_a_node_waits_for_its_next_request(monk
             await asyncio.sleep(0)
 
     def list_epochs(node):
-        return [message.epoch for message in messages[node] if isinstance(message, NodeUpdate)]
+        return [
+            msgspec.msgpack.decode(data[LENGTH_PREFIX.size :], type=NodeUpdate).epoch for data in messages[node] if data
+        ]
 
     task = asyncio.create_task(distributor.run())
     await asyncio.sleep(0)
@@ -43,7 +46,7 @@ async def test_epoch_that_does_not_affect_a_node_waits_for_its_next_request(monk
         await apply_delta(PlanDelta(epoch))
     assert (list_epochs(EDGE), list_epochs(WAITING_EDGE)) == ([], [2, 3])
     for _ in range(2):
-        distributor.handle_request(distributor.sessions[EDGE])
+        distributor.answer_request(distributor.sessions[EDGE], b"")
         for _ in range(10):
             await asyncio.sleep(0)
     assert list_epochs(EDGE) == [3]
@@ -61,9 +64,9 @@ async def test_path_of_a_blocked_pair_precedes_the_other_nodes_of_a_large_epoch(
     base, edge = driver.plan, len(topology.nodes) - 3
     distributor.apply_delta(compute_snapshot(base), "hash")
     for node in range(len(topology.nodes)):
-        connection = SimpleNamespace(is_closed=False, backlog_bytes=0, send=lambda _, node=node: receivers.append(node))
+        connection = SimpleNamespace(is_closed=False, backlog_bytes=0, send=id)
+        connection.send_encoded = lambda _, node=node: receivers.append(node)
         distributor.add_session(node, NodeSession(connection, incarnation=1, epoch=base.epoch, last_message_time_s=0.0))
-    receivers.clear()
     distributor.waiting_nodes.add(edge)
     distributor.blocked_channels[edge] = [0]
     driver.set_viewers([(0, node) for node in range(1, len(topology.nodes))], 1, is_blocked=True)

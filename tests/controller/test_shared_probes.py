@@ -19,14 +19,16 @@ async def test_probe_shares_no_attempt_that_has_another_timeout():
 
 
 async def test_probe_that_arrives_during_cancellation_raises_no_error():
-    async def receive_probe() -> Probe:
-        await asyncio.sleep(0)
-        return Probe(1, 0, 1, 0.35)
+    async def dispatch_probes(handle_message) -> None:
+        while True:
+            await asyncio.sleep(0)
+            handle_message(Probe(1, 0, 1, 0.35))
 
     node = MagicMock(probe_peer=AsyncMock(return_value=True))
     node.plan.name, node.plan.directory.nodes = "edge", [None, None]
     frontend = Endpoint(name="frontend", address="127.0.0.1:1", http_address="127.0.0.1:2", site="site")
-    client = ControlClient(node, "site", [frontend], AsyncMock(return_value=MagicMock(receive=receive_probe)))
+    connection = MagicMock(dispatch_messages=dispatch_probes)
+    client = ControlClient(node, "site", [frontend], AsyncMock(return_value=connection))
     client.handle_connection = MagicMock()
     task = asyncio.create_task(client.run())
     async with asyncio.timeout(10):

@@ -105,6 +105,35 @@ async def test_invalid_message_closes_only_its_connection(address: str, tmp_path
     valid.close()
 
 
+async def test_dispatch_continues_with_buffered_messages_until_the_handler_stops(address: str, tmp_path: Path) -> None:
+    connection = await connect(address, load_credentials(tmp_path, "planner-1"), create_protocol(), SERVER)
+    bodies, received = [bytes([index]) * 900 for index in range(200)], []
+
+    def handle_message(message: bytes) -> bool:
+        received.append(message.removeprefix(b"planner-1"))
+        if 10 <= len(received) + 1 < len(bodies):
+            connection.send(bodies[len(received) + 1])
+        return len(received) == len(bodies) - 2
+
+    with contextlib.closing(connection):
+        connection.send_encoded(b"".join(map(encode_message, bodies[:10])))
+        assert await connection.receive() == b"planner-1" + bodies[0]
+        await connection.dispatch_messages(handle_message)
+    assert received == bodies[1:-1]
+
+
+@pytest.mark.parametrize(("size_bytes", "expected_error"), [(995, MessageError), (2000, ConnectionResetError)])
+@pytest.mark.parametrize("delay_s", [0.0, 0.1])
+async def test_dispatch_raises_for_an_oversized_message_or_a_closed_connection(
+    address: str, tmp_path: Path, size_bytes: int, expected_error: type[Exception], delay_s: float
+) -> None:
+    connection = await connect(address, load_credentials(tmp_path, "planner-1"), create_protocol(), SERVER)
+    with contextlib.closing(connection), pytest.raises(expected_error):
+        connection.send(bytes(size_bytes))  # The echo of the first size, or the second itself, exceeds the limit.
+        await asyncio.sleep(delay_s)
+        await connection.dispatch_messages(lambda _message: False)
+
+
 async def test_backlog_to_a_peer_that_does_not_read_is_bounded(address: str, tmp_path: Path) -> None:
     connection = await connect(address, load_credentials(tmp_path, "planner-1"), create_protocol(), SERVER)
     for _ in range(100_000):  # The event loop does not run meanwhile, so the server reads nothing.

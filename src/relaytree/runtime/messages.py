@@ -9,7 +9,7 @@ import socket
 import ssl
 import struct
 import time
-from collections.abc import Awaitable, Callable, Collection, Mapping
+from collections.abc import Awaitable, Callable, Collection, Iterator, Mapping
 from dataclasses import dataclass
 from typing import Any, Generic, TypeVar
 from weakref import WeakSet
@@ -39,6 +39,7 @@ ServerMessage = TypeVar("ServerMessage")
 _TCP_INFO_RECEIVE_AGE = struct.Struct("=52xI")  # tcpi_last_data_recv
 _encoder = msgspec.msgpack.Encoder()
 _protocol_name_decoder = msgspec.msgpack.Decoder(str)
+_read_buffer = memoryview(bytearray(256 << 10))  # All connections share it, because each read is copied at once.
 _logger = structlog.get_logger()
 
 
@@ -85,6 +86,33 @@ class MessageConnection(Generic[Received]):
     async def receive(self) -> Received:
         """Return the next message. Close the connection after an exception or a cancellation."""
         return await read_message(self._reader, self._decoder, self._max_received_bytes, self.progress_callback)
+
+    async def dispatch_messages(self, handle_message: Callable[[Received], bool | None]) -> None:
+        """Pass each further message to `handle_message`, until it returns True. Close the connection afterwards.
+
+        It is called from the transport's callback, which costs a third of a stream and a task's step.
+        """
+        receiver = _MessageReceiver(self, handle_message)
+        is_closed = self.is_closed  # The stream may then be the one that is told so.
+        if not is_closed:
+            self._writer.transport.set_protocol(receiver)
+        self._reader.feed_eof()
+        receiver.handle_data(await self._reader.read())  # It returns what is buffered without suspending.
+        if is_closed:
+            receiver.connection_lost(None)
+        await receiver.result
+
+    def parse_messages(self, data: bytearray) -> Iterator[Received]:
+        """Remove the complete messages from the start of `data`, and yield them."""
+        while len(data) >= LENGTH_PREFIX.size:
+            end = LENGTH_PREFIX.size + _parse_length(data, self._max_received_bytes)
+            if len(data) < end:
+                if self.progress_callback is not None:
+                    self.progress_callback()
+                return
+            body = data[LENGTH_PREFIX.size : end]
+            del data[:end]
+            yield _decode_message(self._decoder, body)
 
     def send(self, message: object) -> None:
         """Queue `message` without blocking or raising. A peer whose backlog exceeds the bound is disconnected."""
@@ -149,6 +177,34 @@ class MessageConnection(Generic[Received]):
     def close(self) -> None:
         """Close at once and discard the backlog. A pending `receive` raises."""
         self._writer.transport.abort()
+
+
+class _MessageReceiver(asyncio.BufferedProtocol, Generic[Received]):
+    def __init__(
+        self, connection: MessageConnection[Received], handle_message: Callable[[Received], bool | None]
+    ) -> None:
+        self._connection, self._handle_message, self._data = connection, handle_message, bytearray()
+        self.result: asyncio.Future[None] = asyncio.get_running_loop().create_future()
+
+    def get_buffer(self, _size_hint: int) -> memoryview:
+        return _read_buffer
+
+    def buffer_updated(self, size_bytes: int) -> None:
+        self.handle_data(_read_buffer[:size_bytes])
+
+    def handle_data(self, data: bytes | memoryview) -> None:
+        if self.result.done():
+            return
+        self._data += data
+        try:
+            if any(map(self._handle_message, self._connection.parse_messages(self._data))):
+                self.result.set_result(None)
+        except Exception as error:
+            self.result.set_exception(error)
+
+    def connection_lost(self, error: Exception | None) -> None:
+        if not self.result.done():
+            self.result.set_exception(error or ConnectionResetError("the connection was closed"))
 
 
 Handler = Callable[[MessageConnection[Any]], Awaitable[None]]
@@ -309,17 +365,27 @@ async def read_message(
     progress_callback: Callable[[], None] | None = None,
 ) -> Received:
     try:
-        (size_bytes,) = LENGTH_PREFIX.unpack(await reader.readexactly(LENGTH_PREFIX.size))
-        if size_bytes > max_size_bytes:
-            raise MessageError(f"a message has {size_bytes} bytes; expected at most {max_size_bytes}")
+        size_bytes = _parse_length(await reader.readexactly(LENGTH_PREFIX.size), max_size_bytes)
         if progress_callback is None or size_bytes <= TLS_RECORD_SIZE_BYTES:
-            return decoder.decode(await reader.readexactly(size_bytes))
+            return _decode_message(decoder, await reader.readexactly(size_bytes))
         parts = []
         for offset in range(0, size_bytes, TLS_RECORD_SIZE_BYTES):
             parts.append(await reader.readexactly(min(TLS_RECORD_SIZE_BYTES, size_bytes - offset)))
             progress_callback()
-        return decoder.decode(b"".join(parts))
+        return _decode_message(decoder, b"".join(parts))
     except asyncio.IncompleteReadError as error:
         raise ConnectionResetError("the connection was closed") from error
+
+
+def _parse_length(data: bytes | bytearray, max_size_bytes: int) -> int:
+    size_bytes: int = LENGTH_PREFIX.unpack_from(data)[0]
+    if size_bytes > max_size_bytes:
+        raise MessageError(f"a message has {size_bytes} bytes; expected at most {max_size_bytes}")
+    return size_bytes
+
+
+def _decode_message(decoder: "msgspec.msgpack.Decoder[Received]", body: bytes | bytearray) -> Received:
+    try:
+        return decoder.decode(body)
     except (msgspec.DecodeError, UnicodeDecodeError, RecursionError) as error:
         raise MessageError(f"a message is malformed: {error}") from error

@@ -13,7 +13,7 @@ from relaytree.model.control_messages import NodeMessage, ReportRequest, StartRe
 from relaytree.model.credentials import SignedCredentials
 from relaytree.model.lost_epochs import EpochSkip
 from relaytree.model.plan_delta import PlanDelta, PlanDeltaError
-from relaytree.runtime.messages import MessageConnection
+from relaytree.runtime.messages import MessageConnection, encode_message
 
 # How long sending holds the event loop. Updates get as much time as the loop's other work took meanwhile: a
 # repair epoch is due just when the nodes of a lost frontend arrive with their TLS handshakes.
@@ -142,20 +142,19 @@ class Distributor:
                 while sessions and time.monotonic() < end_time_s:
                     queue = self._first_sessions or sessions
                     del queue[session := next(iter(queue))]
-                    self._send_update(session)
+                    if encoded_update := self._take_update(session):
+                        session.connection.send_encoded(encoded_update)
                 yield_time_s = time.monotonic()
                 await asyncio.sleep(0)
                 duration_s = min(max(time.monotonic() - yield_time_s, _MIN_SEND_DURATION_S), _MAX_SEND_DURATION_S)
             self._has_work.clear()
 
-    def handle_request(self, session: NodeSession) -> None:
-        """Call this before acknowledging a report or a heartbeat. The update must not overtake the urgent ones."""
-        if session.node is None or (session.epoch or 0) >= self.epoch:
-            return
-        if self._urgent_sessions:
-            self._urgent_sessions[session] = None
-        else:
-            self._send_update(session)
+    def answer_request(self, session: NodeSession, encoded_acknowledgement: bytes) -> None:
+        """Send the acknowledgement in one write with the node's update, which must not overtake the urgent ones."""
+        is_behind = session.node is not None and (session.epoch or 0) < self.epoch
+        if is_behind and self._urgent_sessions:
+            self._urgent_sessions[session], is_behind = None, False
+        session.connection.send_encoded((self._take_update(session) if is_behind else b"") + encoded_acknowledgement)
 
     def _request_start(self, session: NodeSession) -> None:
         self._start_request_ids[session] = self._next_request_id
@@ -166,16 +165,17 @@ class Distributor:
             self._urgent_sessions.update(dict.fromkeys(sessions))
             self._has_work.set()
 
-    def _send_update(self, session: NodeSession) -> None:
+    def _take_update(self, session: NodeSession) -> bytes:
+        """Return the encoded messages that the caller must send now, if any."""
         assert self.builder is not None and session.node is not None
         if session.connection.is_closed or (session.epoch is not None and session.epoch >= self.epoch):
-            return
+            return b""
         if session.connection.backlog_bytes:
             self._congested_sessions[session] = None
-            return
+            return b""
         is_starting = session.epoch is None
         if (is_starting or self._has_lost_epoch(session)) and not self._complete_start(session):
-            return
+            return b""
         self._start_epochs.pop(session, None)
         is_base_valid = session.has_received_update or not session.held_epoch[1]
         base_epoch = session.epoch if is_base_valid or self.builder.has_recent_epoch(*session.held_epoch) else None
@@ -183,12 +183,10 @@ class Distributor:
         if session.sent_credentials is not self.signed_credentials:
             update = replace(update, signed_credentials=self.signed_credentials)
             session.sent_credentials = self.signed_credentials
-        session.connection.send(update)
         session.epoch, session.has_received_update = update.epoch, True
         self.sent_update_count += 1
         self.sent_snapshot_count += update.base_epoch is None
-        if is_starting:
-            session.connection.send(ReportRequest())
+        return encode_message(update) + (encode_message(ReportRequest()) if is_starting else b"")
 
     def _has_lost_epoch(self, session: NodeSession) -> bool:
         """Return whether the node's epoch is lost, or the one that named a running origin's incarnation."""

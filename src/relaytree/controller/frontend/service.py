@@ -119,11 +119,7 @@ class Frontend:
         try:
             connection.send_encoded(self._encoded_acknowledgements[False])
             self._admit_session(session)
-            while True:
-                message = await connection.receive()
-                if connection.is_closed:
-                    return  # The message was buffered, and another session may have the node by now.
-                self._handle_node_message(session, message)
+            await connection.dispatch_messages(partial(self._handle_node_message, session))
         finally:
             self._remove_session(session)
 
@@ -180,13 +176,14 @@ class Frontend:
         self._schedule_flush()
 
     def _handle_node_message(self, session: NodeSession, message: NodeMessage) -> None:
+        if session.connection.is_closed:
+            return  # The message was buffered, and another session may have the node by now.
         session.last_message_time_s = self._now_s
         if isinstance(message, SequencedReport | Heartbeat):
             if isinstance(message, SequencedReport):
                 self._handle_report(session, message)
-            self.distributor.handle_request(session)
             is_throttled = isinstance(message, SequencedReport) and not self._charge_report(session, message.state)
-            session.connection.send_encoded(self._encoded_acknowledgements[is_throttled])
+            self.distributor.answer_request(session, self._encoded_acknowledgements[is_throttled])
         elif isinstance(message, ProbeResult):
             self._handle_probe_result(session, message)
         elif isinstance(message, ConfirmationRequest):

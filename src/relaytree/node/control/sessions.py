@@ -320,15 +320,17 @@ class SessionPool:
             self._sessions[slot] = None
 
     async def _receive_messages(self, session: Session, is_obsolete: Callable[[], bool]) -> None:
+        def handle_message(message: MessageToNode) -> bool:
+            if isinstance(message, Acknowledgement):
+                self._handle_acknowledgement(session, message)
+            else:
+                self._listener.handle_message(session, message)
+                if self._listener.get_node_count():
+                    self._has_epoch.set()
+            return is_obsolete()
+
         try:
-            while not is_obsolete():
-                message = await session.connection.receive()
-                if isinstance(message, Acknowledgement):
-                    self._handle_acknowledgement(session, message)
-                else:
-                    self._listener.handle_message(session, message)
-                    if self._listener.get_node_count():
-                        self._has_epoch.set()
+            await session.connection.dispatch_messages(handle_message)
         finally:
             session.cancel_response_timer()
             session.connection.progress_callback = None  # Ends the reference cycle.

@@ -212,7 +212,9 @@ class ChannelFeed:
             self._close_viewer(viewer, Refusal("no_publisher", message))
 
     def get_delay_s(self) -> float:
-        self._leave_steady_state()
+        if self._is_steady and self._steady_feeds is not None:
+            arrival_time_s, ingest_time_s = self._steady_feeds.get_newest_times_s(self._channel)
+            return arrival_time_s - ingest_time_s
         return self._progress.delay_s
 
     def handle_replay_limit(self) -> None:
@@ -274,9 +276,22 @@ class ChannelFeed:
             self._delay_bound_s, arrival_interval_s = self._get_limits_s()
             self._progress.set_limits(self._delay_bound_s, arrival_interval_s)
 
+    def _postpone_stall_timer(self) -> bool:
+        """Return whether the feed has been steady for so long that only a stall can be due, and none is."""
+        if not self._is_steady or self._steady_feeds is None or self._cohorts[0].stall_deadline_s < math.inf:
+            return False
+        _, ingest_time_s = self._steady_feeds.get_newest_times_s(self._channel)
+        deadline_s = ingest_time_s + STALL_TIMEOUT_S
+        if ingest_time_s < self._ingest_time_s + _MAX_DISPLACEMENT_S or deadline_s <= self._clock.get_time_s():
+            return False
+        self._set_timer(deadline_s)
+        return True
+
     def _handle_timer(self) -> None:
-        self._leave_steady_state()
         self._timer_deadline_s, self._cancel_timer = math.inf, None
+        if self._postpone_stall_timer():
+            return
+        self._leave_steady_state()
         now_s, progress = self._clock.get_time_s(), self._progress
         is_over_bound = bool(self._streaming) and progress.live_time_s > progress.timely_time_s
         if now_s >= progress.silence_deadline_s or (is_over_bound and self._data_plane.get_loss_cause(self._channel)):

@@ -7,7 +7,7 @@ the feed take its row back, and account for the frames in it.
 
 from array import array
 from collections.abc import Callable, Sequence
-from typing import Any, NamedTuple, get_type_hints
+from typing import Any, NamedTuple, cast, get_type_hints
 
 import numpy as np
 
@@ -87,6 +87,10 @@ class SteadyFeeds:
             self._rows = np.concatenate((self._rows, np.zeros(channel + 1 - len(self._rows), _ROW_DTYPE)))
             self._row_bytes = self._rows.view(np.uint8)
         self._rows[channel] = row
+
+    def get_newest_times_s(self, channel: int) -> tuple[float, float]:
+        """Return the row's `arrival_time_s` and `ingest_time_s`."""
+        return cast("tuple[float, float]", self._rows.item(channel)[1:3])
 
     def take_row(self, channel: int) -> SteadyRow:
         row = SteadyRow(*self._rows.item(channel))
