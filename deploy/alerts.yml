@@ -31,11 +31,21 @@ groups:
         annotations: {summary: "The leader reports {{ $labels.kind }}; see relaytree status."}
       - alert: RelaytreeDegraded
         expr: >-
-          max by (kind) (relaytree_planner_problems{kind=~"no_nodes|disconnected_nodes|partitioned_nodes|overloaded_nodes|frontend_down|unreleased_capacity|unserved_pairs|full_edges"}
+          max by (kind) (relaytree_planner_problems{kind=~"no_nodes|disconnected_nodes|partitioned_nodes|overloaded_nodes|frontend_down|unreleased_capacity|unserved_pairs|full_edges|failed_inputs"}
           and on (instance) relaytree_planner_is_leader == 1) > 0
         for: 2m
         labels: {severity: ticket}
         annotations: {summary: "The leader reports {{ $labels.kind }}; see relaytree status."}
+      - alert: RelaytreeSourceErrors
+        expr: sum by (instance, channel, role) (increase(relaytree_input_errors_total[1m])) > 0
+        for: 2m
+        labels: {severity: page}
+        annotations: {summary: "The source of {{ $labels.channel }} at {{ $labels.instance }} keeps having errors; see relaytree channels."}
+      - alert: RelaytreeSourceStalls
+        expr: increase(relaytree_input_events_total{kind="stalls"}[2m]) > 0
+        for: 3m
+        labels: {severity: ticket}
+        annotations: {summary: "The source of {{ $labels.channel }} at {{ $labels.instance }} keeps stalling."}
       - alert: RelaytreeRefusedPairs
         expr: max(relaytree_planner_pairs{state="refused"} and on (instance) relaytree_planner_is_leader == 1) > 0
         for: 30s

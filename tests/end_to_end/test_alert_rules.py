@@ -23,13 +23,16 @@ def name_delay_series(bound: str) -> str:
     return f'relaytree_frame_delay_seconds_bucket{{{EDGE}, le="{bound}"}}'
 
 
+INPUT = 'job="relaytree", instance="origin-1", channel="news", role="main"'
+ERROR_SERIES = f'relaytree_input_errors_total{{{INPUT}, kind="continuity_errors"}}'
+STALL_SERIES = f'relaytree_input_events_total{{{INPUT}, kind="stalls"}}'
 FOLLOWER_PLAN_SERIES = [
     *(f'relaytree_planner_pairs{{{FOLLOWER}, state="{state}"}}' for state in ("refused", "unprotected")),
     *(f"relaytree_planner_lost_{kind}{{{FOLLOWER}}}" for kind in ("nodes", "trunks")),
 ]
 # The value of each gauge, and each counter's increase per sample. None is an absent series.
 HEALTHY_VALUES = {
-    **dict.fromkeys(FOLLOWER_PLAN_SERIES, 0),
+    **dict.fromkeys([*FOLLOWER_PLAN_SERIES, ERROR_SERIES, STALL_SERIES], 0),
     **{f"up{{{labels}}}": 1 for labels in (LEADER, FOLLOWER, EDGE)},
     **{name_problem_series(kind, labels): 0 for kind in ProblemKind for labels in (LEADER, FOLLOWER)},
     **{name_delay_series(bound): 1000 for bound in ("0.4", "0.5", "+Inf")},
@@ -64,6 +67,10 @@ CASES = {
     "frontend down": ({name_problem_series("frontend_down"): 1}, 180, {"Degraded"}),
     "pairs without video": ({name_problem_series("unserved_pairs"): 1}, 180, {"Degraded"}),
     "stalling publisher": ({name_problem_series("stalled_publishers"): 1}, 180, {"ViewersWithoutVideo"}),
+    "lossy source": ({ERROR_SERIES: 1}, 180, {"SourceErrors"}),
+    "one burst of loss": ({ERROR_SERIES: 100}, 15, set()),
+    "recurring stalls": ({STALL_SERIES: 1}, 240, {"SourceStalls"}),
+    "occupied input port": ({name_problem_series("failed_inputs"): 1}, 180, {"Degraded"}),
     "refusal": ({f'relaytree_planner_pairs{{{LEADER}, state="refused"}}': 1}, 60, {"RefusedPairs"}),
     "no protection": ({f'relaytree_planner_pairs{{{LEADER}, state="unprotected"}}': 11}, 660, {"UnprotectedPairs"}),
     "lost trunk": ({f"relaytree_planner_lost_trunks{{{LEADER}}}": 2}, 90, {"LostNodesOrTrunks"}),
@@ -126,8 +133,9 @@ def test_every_alert_has_a_case():
 
 async def test_alert_rules_use_exported_metrics(cluster):
     exported_names = set()
-    for name in ("planner-1", "chicago-001"):
+    origin = next(node.name for node in cluster.topology.nodes if node.role == "origin")
+    for name in ("planner-1", "chicago-001", origin):
         async with cluster.session.get(f"{cluster.urls[name]}/metrics") as response:
-            exported_names.update(re.findall(r"^relaytree_\w+", await response.text(), re.MULTILINE))
+            exported_names.update(re.findall(r"^(?:# TYPE )?(relaytree_\w+)", await response.text(), re.MULTILINE))
     used_names = set(re.findall(r"relaytree_\w+", ALERT_RULES_PATH.read_text()))
     assert used_names and used_names <= exported_names

@@ -1,5 +1,6 @@
 """Senders of UDP, RTP and SRT, and a stream in which every packet differs."""
 
+import asyncio
 import itertools
 import socket
 import struct
@@ -7,7 +8,7 @@ from collections import defaultdict
 
 from relaytree.model.addresses import split_address
 from relaytree.node.ingest.mpegts_packets import create_packet, read_pid, split_packets
-from tests.node.ingest.test_mpegts import H264, IDR_PICTURE, VIDEO_PID, create_tables
+from tests.node.ingest.test_mpegts import H264, IDR_PICTURE, PMT_PID, VIDEO_PID, create_tables
 from tests.support.addresses import allocate_addresses
 
 AUDIO_PID, CUE_PID = 0x1F3, 0x1F4
@@ -52,11 +53,25 @@ def split_datagrams(data: bytes, protocol: str = "udp", first_sequence: int = 65
     ]
 
 
-def open_sender(address: str, source_host: str = "127.0.0.1") -> socket.socket:
+async def send_datagrams(sender: socket.socket, datagrams, group_count: int = 40, pause_s: float = 0.02) -> None:
+    """Pause after each group, but not after tables. A stall before a keyframe would make the origin repeat those."""
+    unpaused_count = 0
+    for datagram in datagrams:
+        sender.send(datagram)
+        unpaused_count += 1
+        if unpaused_count >= group_count and not any(
+            b"\x47" + (0x4000 | pid).to_bytes(2) in datagram for pid in (0, PMT_PID)
+        ):
+            unpaused_count = 0
+            await asyncio.sleep(pause_s)
+
+
+def open_sender(address: str, source_host: str = "127.0.0.1", is_connected: bool = True) -> socket.socket:
     """Return a socket that sends to `address`, and a group's datagrams only to the loopback interface."""
     sender = socket.socket(socket.AF_INET6 if ":" in source_host else socket.AF_INET, socket.SOCK_DGRAM)
     sender.bind((source_host, 0))
     if sender.family == socket.AF_INET:
         sender.setsockopt(socket.IPPROTO_IP, socket.IP_MULTICAST_IF, socket.inet_aton("127.0.0.1"))
-    sender.connect(split_address(address))
+    if is_connected:  # It then raises an error while nothing listens.
+        sender.connect(split_address(address))
     return sender

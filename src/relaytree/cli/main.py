@@ -38,6 +38,7 @@ COMMAND_SUMMARIES = {
     "Operate": {
         "status": "Show the leader, quorum, bill and refusals.",
         "timeline": "Show past problems and changes by time, channel, metro or node.",
+        "channels": "Show each channel's inputs, with their bitrates and errors.",
         "explain": "Show a channel's path to an edge, or why it is refused.",
         "drain": "Move all transit traffic off a node, site or trunk.",
         "undrain": "End a drain.",

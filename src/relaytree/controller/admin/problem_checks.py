@@ -11,9 +11,11 @@ from functools import cached_property
 import numpy as np
 
 from relaytree.controller.admin.drains import find_closed_channels
+from relaytree.controller.admin.input_table import iterate_inputs
 from relaytree.controller.admin.names import format_name_list, list_edges
 from relaytree.controller.admin.problems import Finding, ProblemKind, State
 from relaytree.controller.admin.timeline.entry import Scope, create_node_scope, create_scope
+from relaytree.model.input_health import InputHealth
 from relaytree.model.plan import Plan
 from relaytree.model.reports import NodeReport
 from relaytree.planning.tables.saved_state import decode_state
@@ -68,7 +70,7 @@ class Observations:
 
 
 def find_problems(observations: Observations) -> Iterator[Finding]:
-    for check in (_check_plan, _check_sites, _check_nodes, _check_publishers, _check_pairs):
+    for check in (_check_plan, _check_sites, _check_nodes, _check_publishers, _check_inputs, _check_pairs):
         yield from check(observations)
 
 
@@ -153,6 +155,31 @@ def _check_publishers(observations: Observations) -> Iterator[Finding]:
             kind = ProblemKind.STALLED_PUBLISHERS if channel in published_channels else ProblemKind.NO_PUBLISHER
             name, scope = observations.channel_names[channel], observations.create_source_scope(channel)
             yield Finding(kind, name, audiences.get(channel), scope=scope)
+
+
+def _check_inputs(observations: Observations) -> Iterator[Finding]:
+    inputs: dict[tuple[ProblemKind, int], list[tuple[int, InputHealth]]] = {}
+    for node, health in iterate_inputs(observations.plan, observations.reports):
+        if health.recent_errors:
+            inputs.setdefault((ProblemKind.SOURCE_ERRORS, health.channel), []).append((node, health))
+        if health.state == "failed":
+            inputs.setdefault((ProblemKind.FAILED_INPUTS, health.channel), []).append((node, health))
+    for (kind, channel), items in inputs.items():
+        # Origins replace missing tables at each keyframe, so those errors alone harm no viewer.
+        is_visible = any(
+            health.state == "active" and set(health.recent_errors) - {"pat_errors", "pmt_errors"} for _, health in items
+        )
+        viewer_count = observations.audiences.get(channel) if is_visible and kind is ProblemKind.SOURCE_ERRORS else None
+        state = State.IMPAIRED if viewer_count else State.DEGRADED
+        if kind is ProblemKind.SOURCE_ERRORS and not any(health.has_repeated_errors for _, health in items):
+            state = State.HEALTHY  # Among thousands of sources, one has always just lost a datagram.
+        detail = "; ".join(
+            f"{observations.get_node_name(node)}{' backup' * (health.role == 'backup')}: "
+            + (health.message if kind is ProblemKind.FAILED_INPUTS else ", ".join(sorted(health.recent_errors)))
+            for node, health in items
+        )
+        scope = create_scope(channel, [node for node, _ in items])
+        yield Finding(kind, observations.channel_names[channel], viewer_count, detail, state, scope)
 
 
 def _check_pairs(observations: Observations) -> Iterator[Finding]:

@@ -47,6 +47,8 @@ class ProblemKind(StrEnum):
     LOST_TRUNKS = "lost_trunks", State.DEGRADED, "trunks lost"
     NO_PUBLISHER = "no_publisher", State.IMPAIRED, "watched channels without a publisher"
     STALLED_PUBLISHERS = "stalled_publishers", State.IMPAIRED, "watched channels whose publisher stalls"
+    SOURCE_ERRORS = "source_errors", State.DEGRADED, "channels whose source is damaged"
+    FAILED_INPUTS = "failed_inputs", State.DEGRADED, "channels on whose input URL an origin cannot listen"
     # A refused viewer leaves, and the plan drops its pair until the retry.
     REFUSED_PAIRS = "refused_pairs", State.IMPAIRED, "channels that the plan refuses", 5.0
     UNSERVED_PAIRS = "unserved_pairs", State.IMPAIRED, "channels planned but without video"

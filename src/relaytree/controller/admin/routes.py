@@ -29,6 +29,7 @@ from relaytree.controller.admin.event_confirmations import estimate_confirmation
 from relaytree.controller.admin.explanation import explain_pair
 from relaytree.controller.admin.export import create_scenario_archive
 from relaytree.controller.admin.health import HealthMonitor
+from relaytree.controller.admin.input_table import list_inputs
 from relaytree.controller.admin.live_demand import get_live_demand
 from relaytree.controller.admin.timeline.query import read_timeline
 from relaytree.controller.planner.credential_file import CredentialFile
@@ -74,6 +75,7 @@ class AdminApi:
         for method, path, handler in (
             ("GET", "/v1/cluster", self._get_cluster_status),
             ("GET", "/v1/timeline", self._get_timeline),
+            ("GET", "/v1/inputs", self._list_inputs),
             ("GET", "/v1/explanation", self._get_explanation),
             ("GET", "/v1/drains/{target:.+}", self._handle_drain),
             ("PUT", "/v1/drains/{target:.+}", self._handle_drain),
@@ -145,6 +147,10 @@ class AdminApi:
         plan = await self._get_confirmed_plan()
         self._health_monitor.evaluate_health()
         return create_json_response(await read_timeline(self._billed_log.problems, plan.topology, request.query))
+
+    async def _list_inputs(self, _request: web.Request) -> web.Response:
+        plan = await self._get_confirmed_plan()
+        return create_json_response({"inputs": await asyncio.to_thread(list_inputs, plan, self._replica.get_reports())})
 
     async def _get_explanation(self, request: web.Request) -> web.Response:
         plan, demand = await self._get_plan_and_demand()

@@ -68,7 +68,7 @@ class MonitoredInput:
             "failed" if state == "absent" and self.listener_error else state,
             None if state == "absent" else self.sender,
             tuple(name for name, time_s in self._error_times_s.items() if time_s > recent_time_s),
-            self._errored_times_s[0] > recent_time_s,
+            max(self._errored_times_s[0], self._error_times_s.get("pid_errors", -math.inf)) > recent_time_s,
             self.listener_error or (self._rejection if now_s < self._rejection_time_s + _MESSAGE_RETENTION_S else ""),
             0 if state == "absent" else round(bitrate_kbps),
             {name: count for name, count in self.counts.items() if name != "bytes"},

@@ -39,6 +39,9 @@ class VirtualCluster(LocalCluster):
         settings: provisioning.ClusterSettings,
         seed: int,
     ) -> None:
+        # The virtual network has no UDP, and the test bed publishes over HTTP.
+        channels = (msgspec.structs.replace(item, input_url=None, backup_input_url=None) for item in topology.channels)
+        topology = msgspec.structs.replace(topology, channels=tuple(channels))
         layout = provisioning.create_layout(topology, settings, provisioning.ADDRESS_BLOCKS[0], _DESCRIPTOR_LIMIT)
         provisioning.write_state_directory(state, topology, layout, settings)
         generator, conditions = random.Random(f"clocks {seed}"), network.conditions

@@ -11,7 +11,7 @@ from structlog.testing import capture_logs
 from relaytree.model.addresses import split_address
 from relaytree.node.ingest.listeners.srt import PASSPHRASE_FILE
 from relaytree.node.ingest.mpegts import NULL_PACKET
-from tests.support.headends import allocate_udp_address, create_pictures, open_sender, split_datagrams
+from tests.support.headends import allocate_udp_address, create_pictures, open_sender, send_datagrams, split_datagrams
 from tests.support.srt import open_lossy_proxy, requires_srt_tools, run_process
 from tests.support.waiting import wait_until
 
@@ -30,19 +30,20 @@ async def address(origin):
 
 
 def call_listener(address, stream_id, query="", input_address=None):
-    source_url, url = f"udp://{input_address or allocate_udp_address()}", f"srt://{address}?mode=caller{query}"
+    source_url, url = (
+        f"udp://{input_address or allocate_udp_address()}?rcvbuf=4000000",
+        f"srt://{address}?mode=caller{query}",
+    )
     arguments = "-autoreconnect:no", source_url, f"{url}&streamid={quote(stream_id, safe='#!:=,')}"
     return run_process("srt-live-transmit", *arguments, stderr=subprocess.PIPE, stdout=subprocess.DEVNULL)
 
 
 @asynccontextmanager
 async def connect_caller(origin, address, stream_id="publish-token", query="", role="main"):
-    """Yield the function that sends a stream, once the origin receives the caller's padding."""
+    """Yield the function that sends a stream, once the origin has accepted the caller."""
 
     async def send_stream(stream):
-        for datagram in split_datagrams(stream):
-            sender.sendto(datagram, split_address(input_address))
-            await asyncio.sleep(0.003)
+        await send_datagrams(sender, split_datagrams(stream), 1, 0.003)
 
     def has_new_sender():
         return (health := origin.get_health(role)) and health.sender not in (None, old_health and old_health.sender)

@@ -11,7 +11,7 @@ import pytest
 
 from relaytree.model.addresses import split_address
 from relaytree.node.ingest.listeners.datagram_reader import SENDER_TIMEOUT_S
-from tests.support.headends import allocate_udp_address, create_pictures, open_sender, split_datagrams
+from tests.support.headends import allocate_udp_address, create_pictures, open_sender, send_datagrams, split_datagrams
 from tests.support.waiting import wait_until
 
 STREAM = b"".join(create_pictures(30))
@@ -24,23 +24,13 @@ def address():
     return allocate_udp_address()
 
 
-async def send_datagrams(sender, datagrams):
-    """Pause between groups, which a default receive buffer holds."""
-    for index, datagram in enumerate(datagrams):
-        sender.send(datagram)
-        if index % 40 == 39:
-            await asyncio.sleep(0.02)
-
-
 @pytest.mark.parametrize(
     ("protocol", "size"), [("udp", 1316), ("udp", 188), ("udp", 1472), ("udp", 7520), ("rtp", 1316), ("rtp", 7520)]
 )
 async def test_stream_arrives_unchanged(origin, address, protocol, size):
     origin.set_input_url(f"{protocol}://{address}")
     with open_sender(address) as sender:
-        for datagram in split_datagrams(STREAM, protocol, size=size):
-            sender.send(datagram)
-            await asyncio.sleep(0.001)
+        await send_datagrams(sender, split_datagrams(STREAM, protocol, size=size), 1, 0.001)
         await origin.wait_for_output(STREAM)
     health = await origin.wait_for_health(lambda health: health.counts.get("stalls"))
     assert (health.protocol, health.state, health.counts) == (protocol, "stalled", {"stalls": 1})
@@ -62,17 +52,15 @@ async def test_reordered_and_duplicate_datagrams_are_repaired(origin, address, p
     datagrams = split_datagrams(STREAM, protocol)
     groups = [datagrams[start : start + 10] for start in range(0, len(datagrams) - 10, 10)]
     orders = [0, 2, 1, 3, 4, 5, 6, 7, 8, 9], [0, 1, 1, 2, 3, 4, 3, 5, 6, 7, 8, 9], [0, 1, 2, 4, 5, 5, 3, 6, 7, 8, 9]
-    sent = [group[index] for number, group in enumerate(groups) for index in orders[number % 3 if number else 1]]
+    sent = [[group[index] for index in orders[number % 3 if number else 1]] for number, group in enumerate(groups)]
     with open_sender(address) as sender:
-        for start in range(0, len(sent), 70):
-            for datagram in sent[start : start + 70]:
-                sender.send(datagram)
-            await asyncio.sleep(0.015)
+        for group in sent:
+            await send_datagrams(sender, group, len(group), 0.005)
         await send_datagrams(sender, datagrams[10 * len(groups) :])
     await origin.wait_for_output(STREAM)
     health = await origin.wait_for_health(lambda health: health.counts.get("stalls"))
     assert health.counts.keys() == {"stalls", "reordered_datagrams", "duplicate_datagrams"}
-    assert health.counts["duplicate_datagrams"] == len(sent) - 10 * len(groups)
+    assert health.counts["duplicate_datagrams"] == sum(map(len, sent)) - 10 * len(groups)
 
 
 @both_protocols
@@ -171,7 +159,7 @@ async def test_paced_stream_has_about_one_frame_for_each_picture(origin, address
         for index, datagram in enumerate(datagrams):
             await asyncio.sleep(start_time_s + index * 0.002 - time.monotonic())
             sender.send(datagram)
-    await origin.wait_for_output(b"".join(datagrams))
+    await wait_until(lambda: origin.get_output().endswith(datagrams[-1]))
     assert len(origin.data_plane.child.frames) < 75
 
 
