@@ -44,7 +44,6 @@ def test_unreachable_pairs_retry_within_the_budget_and_return_after_the_heal():
     assert all(map(is_served, cluster.sinks.values()))
 
 
-@pytest.mark.xfail(reason="RB1", strict=True, raises=AssertionError)
 def test_repairs_behind_a_cut_retry_within_the_budgets_of_their_links():
     cluster = start_cluster([2, 2], create_chain(2), channel_count=CHANNEL_COUNT, bitrate_kbps=50)
     counters = [process.core.state.counters for process in cluster.network.processes]

@@ -35,7 +35,6 @@ from relaytree.node.core.links.heartbeats import HeartbeatTimer
 from relaytree.node.core.links.lag import LagMeter
 from relaytree.node.core.links.overload import OverloadState
 from relaytree.node.core.links.parser import MessageParser
-from relaytree.node.core.links.retry_budget import RetryBudget
 from relaytree.node.core.links.shaper import Clock, Connection, Shaper
 from relaytree.node.core.wire import (
     MAX_VIEWER_COUNT,
@@ -132,7 +131,6 @@ class IncomingLink(ReceiveState):
     bottleneck: BottleneckDetector = field(default_factory=BottleneckDetector)
     delay: ExcessDelayMeter = field(default_factory=ExcessDelayMeter)
     is_source_slow: bool = False
-    retries: RetryBudget = field(default_factory=RetryBudget)
     short_trunk_times_s: dict[int, float] = field(default_factory=dict)  # By site: when the source last reported it.
     avoidance_end_s: float = -math.inf  # Until this time, the link is the last resort of a request.
     slow_time_s: float = -math.inf  # When the node last avoided it for its lag or for its source's stalls.
@@ -404,7 +402,7 @@ class RouteState:
     has_missed_failover: bool = False
     was_live_at_failover: bool = False  # The next grant shows whether that adoption was late.
     is_held: bool = False  # The node's own overload keeps it from asking any parent.
-    has_retry_slot: bool = False  # A link's `RetryBudget` has set `retry_time_s`.
+    has_retry_slot: bool = False  # A `RetryBudget` has set `retry_time_s`.
     refusal: Refusal | None = None  # Why the last request failed.
     is_blocked: bool = False  # Every parent was tried since the channel was last healthy.
     probe_failure_time_s: float = -math.inf  # When an overload last refused or ended a join.

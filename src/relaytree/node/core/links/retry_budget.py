@@ -20,6 +20,3 @@ class RetryBudget:
         index = max(round(min_time_s / BATCH_INTERVAL_S), self._batch_index + (self._batch_size == BATCH_SIZE))
         self._batch_index, self._batch_size = index, 1 + self._batch_size * (index == self._batch_index)
         return index * BATCH_INTERVAL_S
-
-    def clear_reservations(self) -> None:
-        self._batch_index, self._batch_size = -math.inf, 0

@@ -144,7 +144,7 @@ def has_alternative(node: NodeState, channel: Channel, parent: int, demand: Dema
     )
 
 
-def _is_parent_cut_off(channel: Channel, link: IncomingLink) -> bool:
+def is_parent_cut_off(channel: Channel, link: IncomingLink) -> bool:
     """Return whether the source of `link` has failed, or has lost its own path to the origin."""
     route = channel.route
     if (upstream := link.upstreams.get(channel.index)) is not None and upstream.path_state is PathState.FAILED:
@@ -184,7 +184,7 @@ def _get_repair_deadline_s(channel: Channel) -> float:
 def requires_fallback(node: NodeState, channel: Channel) -> bool:
     """Return whether a repair has found a parent unusable, at this node or at a child."""
     links = node.incoming_links
-    is_cut_off = any(_is_parent_cut_off(channel, links[parent]) for parent in channel.route.parents if parent in links)
+    is_cut_off = any(is_parent_cut_off(channel, links[parent]) for parent in channel.route.parents if parent in links)
     is_refused = bool(channel.route.tried_parents) and _get_repair_deadline_s(channel) < math.inf
     return is_cut_off or is_refused or _has_fallback_request(channel)
 

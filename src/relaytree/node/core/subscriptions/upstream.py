@@ -7,6 +7,7 @@ which failures, epochs and answers arrive does not matter.
 import contextlib
 import heapq
 import math
+from collections import defaultdict
 
 from relaytree.model.node_plan import NO_NODE
 from relaytree.model.origin_assignment import EPOCH_SHIFT
@@ -17,6 +18,7 @@ from relaytree.node import timing
 from relaytree.node.core.buffers.expiry_history import decode_history
 from relaytree.node.core.buffers.ranges import OPEN_END, FrameRange
 from relaytree.node.core.forwarding import clock_notices, frames, histories, replays
+from relaytree.node.core.links.retry_budget import RetryBudget
 from relaytree.node.core.state import (
     Channel,
     IncomingLink,
@@ -37,6 +39,7 @@ from relaytree.node.core.subscriptions.parent_selection import (
     has_alternative,
     is_epoch_overdue,
     is_new_load,
+    is_parent_cut_off,
     is_replacing_failed_relay,
     requires_fallback,
     select_parent,
@@ -131,6 +134,7 @@ class UpstreamManager:
     def __init__(self, node: NodeState) -> None:
         self._node = node
         self._subscription_id = node.incarnation
+        self._retry_budgets: defaultdict[int, RetryBudget] = defaultdict(RetryBudget)  # By primary parent.
 
     def handle_message(self, link: IncomingLink, message: ChannelMessage) -> None:
         upstream = link.upstreams.get(message.channel)
@@ -599,23 +603,23 @@ class UpstreamManager:
         route.is_blocked = route.is_shed = route.is_held = False
         if route.has_retry_slot:
             route.has_retry_slot = False
-            self._release_retries(route.active.link)
+            self._release_retries(route.parents[0])
 
-    def _release_retries(self, link: IncomingLink) -> None:
+    def _release_retries(self, primary: int) -> None:
         """A granted retry lets twice as many go at once, so that all return within a few round trips of a heal."""
         node, now_s = self._node, self._node.clock()
         channels = [
             channel
             for channel in node.off_primary_channels
             if channel.route.has_retry_slot
-            and channel.route.parents[0] == link.source
+            and channel.route.parents[0] == primary
             and channel.route.retry_time_s > now_s
         ]
         for channel in heapq.nlargest(2, channels, key=node.get_rank):
             channel.route.retry_time_s = now_s
             node.mark_changed(channel)
         if len(channels) <= 2:
-            link.retries.clear_reservations()
+            self._retry_budgets.pop(primary, None)
 
     def _advance_move(self, channel: Channel, now_s: float) -> None:
         route = channel.route
@@ -791,10 +795,9 @@ class UpstreamManager:
             # Each epoch permits a retry. Without epochs, the backoff would outlast the streams that wait.
             is_urgent |= is_epoch_overdue(node, channel) and not (route.overload or channel.is_path_slow(now_s))
             self._schedule_retry(channel, now_s, timing.MAX_RETRY_DELAY_S / (2 if is_urgent else 1))
-            link = node.incoming_links.get(route.parents[0])
-            route.has_retry_slot = link is not None and self.is_retry_budgeted(channel)
-            if link is not None and route.has_retry_slot:
-                route.retry_time_s = link.retries.reserve_retry(route.retry_time_s)
+            route.has_retry_slot = self.is_retry_budgeted(channel)
+            if route.has_retry_slot:
+                route.retry_time_s = self._retry_budgets[route.parents[0]].reserve_retry(route.retry_time_s)
             elif route.loss_time_s and route.refusal and route.refusal.reason == "capacity" and not route.overload:
                 # Rate may become free at any time, so the last moments of the streams have a retry at each check.
                 start_s = route.loss_time_s + timing.REPAIR_DURATION_S
@@ -815,9 +818,13 @@ class UpstreamManager:
         channel.route.retry_count += 1
 
     def is_retry_budgeted(self, channel: Channel) -> bool:
-        """Return whether no stream waits for `channel`, and no epoch that keeps its parents can help it."""
+        """Return whether no stream waits for `channel`, and its path is short or cut, which few epochs change."""
         route, refusal = channel.route, self._node.plan.refusals.get(channel.index)
         is_futile = route.overload is not None or (refusal is not None and refusal.reason == "unreachable")
+        has_ended = route.loss_time_s is not None and self._node.clock() > route.loss_time_s + timing.RECOVERY_BOUND_S
+        if refusal is None and has_ended:  # The plan refuses only the pairs of viewers.
+            link = self._node.incoming_links.get(route.parents[0])
+            is_futile |= link is None or is_parent_cut_off(channel, link)
         return route.is_blocked and is_futile and not missing_frames.is_frame_missing(channel, OPEN_END)
 
     def _open_upstream(self, channel: Channel, link: IncomingLink, demand: Demand, now_s: float) -> None:
