@@ -17,12 +17,12 @@ class Host:
         self.joins, self._channels = JoinLimiter(self.pressure, random.Random(1)), itertools.count()
         self.add_samples(1, 0.0)
 
-    def add_samples(self, count, wait_s, delay_share=0.2, utilization=0.05, idle_share=0.0):
+    def add_samples(self, count, wait_s, delay_share=0.2, utilization=0.05, idle_share=0.0, runnable_count=1.0):
         for _ in range(count):
             changes = utilization * SAMPLE_INTERVAL_S, wait_s * SLICE_COUNT, SLICE_COUNT, idle_share * SAMPLE_INTERVAL_S
-            self._times = CpuTimes(*map(sum, zip(self._times, changes, strict=True)))
+            self._times = CpuTimes(*map(sum, zip(self._times, changes, strict=False)), runnable_count)
             self.now_s += SAMPLE_INTERVAL_S
-            self.pressure.record_sample(self._times, lambda: delay_share, True, self.now_s)
+            self.pressure.record_sample(self._times, lambda: delay_share, self.now_s)
             self.joins.update_tokens(CHANNEL_COUNT, self.now_s)
 
     def admit_join(self, channel, viewer_count=1):
@@ -54,6 +54,13 @@ def test_only_a_lasting_and_harmful_shortage_stops_joins(
     assert host.count_admitted_joins() == expected_count
 
 
+@pytest.mark.parametrize(("idle_share", "expected_count"), [(0.01, 0), (0.06, 100)])
+def test_node_with_short_waits_notices_the_run_queue_of_its_host(idle_share, expected_count):
+    host = Host()
+    host.add_samples(4, 0.002, idle_share=idle_share, runnable_count=14.0)
+    assert host.count_admitted_joins() == expected_count
+
+
 def test_saturation_without_a_refusal_leaves_no_limit():
     host = Host()
     host.add_samples(6, 0.1)
@@ -63,7 +70,7 @@ def test_saturation_without_a_refusal_leaves_no_limit():
 
 @pytest.mark.parametrize(
     ("wait_s", "idle_share", "min_count", "max_count"),
-    [(0.004, 0.0, 0, 2), (0.004, 0.2, 1, 4), (0.001, 0.6, 100, 1400), (0.0001, 0.0, 100, 1400)],
+    [(0.004, 0.0, 0, 2), (0.004, 0.1, 1, 3), (0.001, 0.6, 100, 1400), (0.0001, 0.0, 100, 1400)],
 )
 def test_joins_resume_in_proportion_to_the_idle_time(wait_s, idle_share, min_count, max_count):
     host, counts = Host(), []
@@ -82,7 +89,7 @@ def test_most_watched_channel_gets_the_first_token():
     while len(admitted_channels) < 3 and host.now_s < 60:
         channels = [channel for channel in range(1, 9) if channel not in admitted_channels]
         admitted_channels += [channel for channel in channels if host.admit_join(channel, viewer_count=channel)]
-        host.add_samples(1, 0.004, idle_share=0.2)
+        host.add_samples(1, 0.004, idle_share=0.12)
     assert admitted_channels == [8, 7, 6]
 
 

@@ -255,11 +255,12 @@ class ForwardingCore:
         return None if is_exempt else refusal
 
     def _is_admitted(self, channel: int) -> bool:
-        """Return whether the node receives `channel`, or is joining or repairing it."""
+        """Return whether the node serves `channel`, or is joining or repairing it."""
         if (state := self.state.channels.get(channel)) is None:
             return False
         is_joining = state.viewers.watcher and self.state.clock() < state.viewers.watch_time_s + AVOIDANCE_DURATION_S
-        return bool(state.is_healthy or is_joining or missing_frames.is_frame_missing(state, OPEN_END))
+        is_served = state.is_healthy and (state.viewers.listener is not None or state.children.downstreams)
+        return bool(is_served or is_joining or missing_frames.is_frame_missing(state, OPEN_END))
 
     def get_retry_grace_s(self) -> float:
         return RETRY_GRACE_S + self.state.overload.cpu.round_trip_delay_s

@@ -19,7 +19,7 @@ from relaytree.node.core.links.cpu_pressure import CpuTimes
 from relaytree.node.core.state import IncomingLink, OutgoingLink
 from relaytree.node.core.wire import LinkProtocolError
 from relaytree.node.io.connections import READ_EVENTS, PlainConnection
-from relaytree.node.io.idle_time import read_idle_time_s
+from relaytree.node.io.host_load import read_host_load
 from relaytree.node.io.reader import BatchReader
 from relaytree.node.io.receive_arena import ReceiveArena
 from relaytree.node.io.tick import EXTENDED_TICK_S, MIN_TICK_S, TickController, read_scheduler_times
@@ -87,7 +87,7 @@ class Poller:
             self._ticks.adjust_tick(now_s, run_time_ns, wait_time_ns)
             self._core.state.leaf_tick_s = self._ticks.leaf_tick_s
             required_s = time.thread_time() - self.deferrable_cpu_time_s
-            times = CpuTimes(required_s, wait_time_ns / 1e9, slice_count, read_idle_time_s())
+            times = CpuTimes(required_s, wait_time_ns / 1e9, slice_count, *read_host_load())
             self._core.record_cpu_times(times, now_s)
             self.arena.release_idle_blocks(now_s)
 

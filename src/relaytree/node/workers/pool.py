@@ -75,7 +75,7 @@ class WorkerPool:
         self._report_timer: asyncio.TimerHandle | None = None
         self._report_number = 0
         self._request_duration_s = 0.0  # In this process, since the previous round of reports.
-        self._restart_time_s = self._relay_share = 0.0
+        self._restart_time_s = self._accept_time_s = self._relay_share = 0.0
         self._report_time_s, self._cpu_time_s = time.monotonic(), time.thread_time()
         self._is_listening = self._is_accepting = self._is_polled = self._has_backlog = False
 
@@ -143,6 +143,7 @@ class WorkerPool:
         settings, connection_count = self._settings, self._count_connections() - len(self._excess_transports)
         ssl_context = None if settings.certificate is None else settings.certificate.get_context()
         self._has_backlog, previous_count = False, connection_count
+        previous_time_s, self._accept_time_s = self._accept_time_s, time.monotonic()
         for _ in range(_ACCEPT_BATCH_SIZE):
             is_excess = connection_count >= settings.max_connection_count
             if is_excess and len(self._excess_transports) >= settings.max_excess_count:
@@ -161,6 +162,8 @@ class WorkerPool:
             worker, connection_id = self._select_worker(), next(self._connection_ids)
             extra = {"peername": address, "sslcontext": ssl_context}
             transport = WorkerTransport(worker, connection_id, self.create_protocol, extra)
+            if self._is_polled:  # It may have waited in the backlog since the previous poll.
+                transport.request_time_s = previous_time_s
             if is_excess:
                 transport.refusal = settings.limit_refusal
                 self._excess_transports.add(transport)

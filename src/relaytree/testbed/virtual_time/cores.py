@@ -16,6 +16,10 @@ class SharedCores:
         """Return the mean over the cores."""
         return self._idle_time_s + (self._clock() - self._change_time_s) * self._free_count / self._core_count
 
+    def count_runnable_processes(self) -> float:
+        """Return the number for each core."""
+        return (self._core_count - self._free_count + len(self._waiting_callbacks)) / self._core_count
+
     def acquire_core(self, callback: Callable[[], None]) -> None:
         """Call `callback`, now or later, once it has a core."""
         if self._free_count:

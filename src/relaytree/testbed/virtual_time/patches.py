@@ -27,7 +27,7 @@ from structlog.typing import EventDict
 
 from relaytree.controller.planner.worker import WorkerState
 from relaytree.controller.planner.worker_process import start_worker
-from relaytree.node.io.idle_time import read_idle_time_s
+from relaytree.node.io.host_load import HostLoad, read_host_load
 from relaytree.node.io.tick import SchedulerTimes, read_scheduler_times
 from relaytree.runtime import logs
 from relaytree.runtime.limits import read_available_memory_bytes
@@ -172,11 +172,12 @@ def _patch_product(scheduler: Scheduler) -> None:
         process = scheduler.current_process
         return SchedulerTimes(int(1e9 * process.cpu_time_s), int(1e9 * process.wait_time_s), process.slice_count)
 
-    def read_simulated_idle_time_s() -> float:
-        cores = scheduler.current_machine.shared_cores
-        return scheduler.now_s - scheduler.current_process.cpu_time_s if cores is None else cores.get_idle_time_s()
+    def read_simulated_load() -> HostLoad:
+        if (cores := scheduler.current_machine.shared_cores) is None:
+            return HostLoad(scheduler.now_s - scheduler.current_process.cpu_time_s, 1.0)
+        return HostLoad(cores.get_idle_time_s(), cores.count_runnable_processes())
 
-    _replace_function(read_idle_time_s, read_simulated_idle_time_s)
+    _replace_function(read_host_load, read_simulated_load)
     _replace_function(start_worker, start_inline_worker)
     _replace_function(read_scheduler_times, read_simulated_times)
     _replace_function(read_available_memory_bytes, lambda: AVAILABLE_MEMORY_BYTES)

@@ -13,12 +13,15 @@ from relaytree.node.timing import PARENT_TIMEOUT_S, RECOVERY_BOUND_S
 
 MAX_UTILIZATION = 0.9
 SAMPLE_INTERVAL_S = RECOVERY_BOUND_S / 4
-# Of the mean wait in one sample. A host with one busy process for each core causes less than the first.
+# Of the mean wait. A host with one busy process for each core causes less than the first.
 _CONTENDED_WAIT_S, _MAX_WAIT_S = 0.003, 0.025
 # Of its moving average, on a host without idle time. The second applies above `_MAX_DELAY_SHARE`.
 _MAX_LASTING_WAIT_S, _MAX_DELAYING_WAIT_S = 0.008, 0.004
-_MIN_IDLE_SHARE = 0.04
-_SMOOTHING_FACTOR = 0.2
+# The waits of single processes differ tenfold, so some would never notice. This count is the same for all of them.
+_MAX_RUNNABLE_COUNT = 6.0
+_MIN_IDLE_SHARE = 0.025
+RESERVED_IDLE_SHARE = 0.045
+_HALF_LIFE_S = 2 * SAMPLE_INTERVAL_S  # Of the moving averages.
 _LONGEST_WAIT_FACTOR = 40  # The scheduler delays a process in proportion to its work, as for an epoch.
 _MAX_DELAY_SHARE = 0.8
 _DELAY_DECAY_FACTOR = 0.9  # For each sample, which has only one frame of each channel.
@@ -32,17 +35,21 @@ class CpuTimes(NamedTuple):
     wait_s: float  # The time in the run queue.
     slice_count: int  # How often it has got a CPU.
     idle_s: float = 0.0  # The mean over the CPUs that it may use.
+    runnable_count: float = 0.0  # No total: the host's present tasks for each CPU.
 
 
 class CpuPressure:
     def __init__(self, name: str) -> None:
         self._name = name
         self._sample_time_s = self._busy_end_s = -math.inf
-        self._times = self._wait_times = CpuTimes(0.0, 0.0, 0)  # At the latest sample, and at that of `wait_s`.
-        self.wait_s = self._lasting_wait_s = 0.0  # The mean of the latest sample, and its moving average.
+        self._times = CpuTimes(0.0, 0.0, 0)
+        self._wait_sum_s = self._slice_sum = 0.0  # Decaying sums.
+        self.wait_s = self._lasting_wait_s = 0.0  # The mean of the latest sample, and the moving average.
         self._idle_share = self._lasting_idle_share = 1.0
+        self._runnable_count = 0.0  # A moving average.
         self.delay_share = 0.0  # The recent maximum over the node's streams. It is measured only during contention.
         self._sign_end_s = self._saturation_end_s = -math.inf
+        self._saturation: Refusal | None = None  # Of the latest sample.
 
     @property
     def is_host_contended(self) -> bool:
@@ -59,38 +66,39 @@ class CpuPressure:
         return min(2 * self.host_delay_s, RECOVERY_BOUND_S)
 
     @property
-    def idle_share(self) -> float:
-        """The share of the host's time that is free. It falls at once, and rises slowly."""
+    def available_share(self) -> float:
+        """The idle share of the host's time, which falls at once and rises slowly.
+
+        A host without idle time that is not contended is busy with work that yields to this process.
+        """
+        has_long_queue = self._runnable_count > _MAX_RUNNABLE_COUNT / 2 or self._lasting_wait_s > _CONTENDED_WAIT_S
+        if self._lasting_idle_share < RESERVED_IDLE_SHARE and not (has_long_queue or self.is_host_contended):
+            return 1.0
         return min(self._idle_share, self._lasting_idle_share)
 
-    @property
-    def has_short_waits(self) -> bool:
-        """Whether the node gets a CPU at once, even if processes of a lower priority leave no idle time."""
-        return max(self.wait_s, self._lasting_wait_s) < _CONTENDED_WAIT_S / 3
-
-    def record_sample(
-        self, times: CpuTimes, measure_delay_share: Callable[[], float], has_channels: bool, now_s: float
-    ) -> None:
+    def record_sample(self, times: CpuTimes, measure_delay_share: Callable[[], float], now_s: float) -> None:
         """Call this at intervals of `SAMPLE_INTERVAL_S`, or of more while the process is idle."""
-        interval_s, self._sample_time_s = now_s - self._sample_time_s, now_s
-        previous_times, self._times = self._times, times
-        utilization = (times.required_s - previous_times.required_s) / interval_s
+        interval_s, self._sample_time_s, self._saturation = now_s - self._sample_time_s, now_s, None
+        previous, self._times = self._times, times
+        if interval_s == math.inf:  # The waits of the process's start say nothing about the present.
+            return
+        utilization = (times.required_s - previous.required_s) / interval_s
         self._busy_end_s = now_s + PARENT_TIMEOUT_S if utilization > MAX_UTILIZATION else -math.inf
-        slice_count = times.slice_count - self._wait_times.slice_count
-        if slice_count >= _MIN_SLICE_COUNT or interval_s > RECOVERY_BOUND_S:
-            self.wait_s, self._wait_times = (times.wait_s - self._wait_times.wait_s) / max(slice_count, 1), times
-        if interval_s < math.inf:
-            self._idle_share = min((times.idle_s - previous_times.idle_s) / interval_s, 1.0)
+        decay = math.pow(0.5, interval_s / _HALF_LIFE_S)
+        wait_duration_s, slice_count = times.wait_s - previous.wait_s, times.slice_count - previous.slice_count
+        self._wait_sum_s = decay * self._wait_sum_s + wait_duration_s
+        self._slice_sum = decay * self._slice_sum + slice_count
+        self._lasting_wait_s = self._wait_sum_s / max(self._slice_sum, _MIN_SLICE_COUNT)
+        self.wait_s = wait_duration_s / slice_count if slice_count >= _MIN_SLICE_COUNT else self._lasting_wait_s
+        self._idle_share = min((times.idle_s - previous.idle_s) / interval_s, 1.0)
+        self._lasting_idle_share = decay * self._lasting_idle_share + (1 - decay) * self._idle_share
+        self._runnable_count = decay * self._runnable_count + (1 - decay) * times.runnable_count
         delay_share = measure_delay_share() if self.is_host_contended else 0.0
         self.delay_share = max(delay_share, _DELAY_DECAY_FACTOR * min(self.delay_share, 1.0))
-        self._lasting_wait_s += _SMOOTHING_FACTOR * (min(self.wait_s, _MAX_WAIT_S) - self._lasting_wait_s)
-        self._lasting_wait_s *= has_channels  # Otherwise its waits are those of its start, or too few for a mean.
-        weight = 1 - math.pow(1 - _SMOOTHING_FACTOR, interval_s / SAMPLE_INTERVAL_S)
-        self._lasting_idle_share += weight * (self._idle_share - self._lasting_idle_share)
         if self._is_sample_saturated():
-            self._lasting_idle_share = self.idle_share
+            self._lasting_idle_share = min(self._idle_share, self._lasting_idle_share)
             # One sample is rarely evidence, because the repairs of a failure or the start of a process can fill it.
-            if now_s < self._sign_end_s or self.wait_s > _MAX_WAIT_S * (1 if has_channels else 2):
+            if now_s < self._sign_end_s or self._lasting_wait_s > _MAX_WAIT_S:
                 self._saturation_end_s = now_s + RECOVERY_BOUND_S
             self._sign_end_s = now_s + RECOVERY_BOUND_S
         else:
@@ -110,11 +118,14 @@ class CpuPressure:
         return self.describe_saturation() if self.is_host_saturated(now_s) else None
 
     def describe_saturation(self) -> Refusal:
-        values = f"{self.idle_share:.0%} of its time is idle, and a wake-up waits {1000 * self.wait_s:.1f} ms"
-        return Refusal("capacity", f"CPU of the host of {self._name}: {values}")
+        if self._saturation is None:
+            values = f"{self._idle_share:.0%} of its time is idle, and a wake-up waits {1000 * self.wait_s:.1f} ms"
+            self._saturation = Refusal("capacity", f"CPU of the host of {self._name}: {values}")
+        return self._saturation
 
     def _is_sample_saturated(self) -> bool:
         if self._idle_share > _MIN_IDLE_SHARE:  # A quota that processes share leaves the host idle.
-            return self.wait_s > _MAX_WAIT_S and self._lasting_wait_s > _MAX_LASTING_WAIT_S and self.delay_share > 1
-        max_lasting_wait_s = _MAX_DELAYING_WAIT_S if self.delay_share > _MAX_DELAY_SHARE else _MAX_LASTING_WAIT_S
-        return self.is_host_contended and (self.wait_s > _MAX_WAIT_S or self._lasting_wait_s > max_lasting_wait_s)
+            return self._lasting_wait_s > _MAX_WAIT_S and self.delay_share > 1
+        max_wait_s = _MAX_DELAYING_WAIT_S if self.delay_share > _MAX_DELAY_SHARE else _MAX_LASTING_WAIT_S
+        has_long_waits = self.is_host_contended and self._lasting_wait_s > max_wait_s
+        return has_long_waits or self._runnable_count > _MAX_RUNNABLE_COUNT

@@ -6,7 +6,7 @@ also the cheapest, because a nearby node carries them.
 
 state    joins                        ends when
 free     unlimited                    a saturation refuses a join
-limited  one for each token; none     the rate, which doubles in each sample with ample idle time, is high; or
+limited  one for each token; none     the rate, which multiplies while idle time is ample, is high; or
          while the host is saturated  no join has been refused for `REFUSAL_RETENTION_S`
 """
 
@@ -14,12 +14,17 @@ import math
 import random
 
 from relaytree.model.refusal import Refusal
-from relaytree.node.core.links.cpu_pressure import SAMPLE_INTERVAL_S, CpuPressure
+from relaytree.node.core.links.cpu_pressure import RESERVED_IDLE_SHARE, SAMPLE_INTERVAL_S, CpuPressure
 from relaytree.node.timing import RECOVERY_BOUND_S
 
 REFUSAL_RETENTION_S = 2.5 * RECOVERY_BOUND_S  # Longer than the time between a viewer's retries.
-_RESERVED_IDLE_SHARE, _AMPLE_IDLE_SHARE = 0.08, 0.3
-_GROWTH_RATE = 0.3  # New channels per second, for each present one, on a host that is entirely idle.
+_AMPLE_IDLE_SHARE = 0.13
+# New channels per second for each present one, at e times the reserve. Ticks lengthen as the host fills, so the idle
+# time falls about exponentially with the load.
+_GROWTH_RATE = 0.015
+_RAMP_DURATION_S = (
+    3 * SAMPLE_INTERVAL_S
+)  # In this time, ample idle time multiplies the rate by its ratio to the reserve.
 _MAX_JOIN_RATE = 100.0
 
 
@@ -38,11 +43,13 @@ class JoinLimiter:
             return
         min_time_s = now_s - REFUSAL_RETENTION_S
         self._refusals = {channel: entry for channel, entry in self._refusals.items() if entry[0] > min_time_s}
-        idle_share = _AMPLE_IDLE_SHARE if self._cpu.has_short_waits else 0.0
-        idle_share = max(idle_share, self._cpu.idle_share)
-        has_ample_time = self._is_limited and idle_share >= _AMPLE_IDLE_SHARE
-        self._rate_factor = self._rate_factor * math.pow(2, interval_s / SAMPLE_INTERVAL_S) if has_ample_time else 1.0
-        rate = self._rate_factor * _GROWTH_RATE * (channel_count + 1) * max(0.0, idle_share - _RESERVED_IDLE_SHARE)
+        idle_share = self._cpu.available_share
+        if self._is_limited and idle_share >= _AMPLE_IDLE_SHARE:
+            self._rate_factor *= math.pow(idle_share / RESERVED_IDLE_SHARE, interval_s / _RAMP_DURATION_S)
+        else:
+            self._rate_factor = 1.0
+        spare = math.log(max(idle_share / RESERVED_IDLE_SHARE, 1.0))
+        rate = self._rate_factor * _GROWTH_RATE * (channel_count + 1) * spare
         # Tokens wait for the retries of the most watched channels, and a second one passes over a viewer that has left.
         self._token_count = min(self._token_count + rate * interval_s, 2 + rate * REFUSAL_RETENTION_S)
         self._is_limited &= rate < _MAX_JOIN_RATE
@@ -70,7 +77,8 @@ class JoinLimiter:
             self._is_limited = True
         if (refusal := self._cpu.get_refusal(now_s)) is not None or not self._is_limited:
             return refusal
-        if self._token_count < 1 or self._token_count < 1 + self._count_preceding_joins(viewer_count):
+        has_token = self._token_count >= 1 and self._cpu.available_share > RESERVED_IDLE_SHARE
+        if not has_token or self._token_count < 1 + self._count_preceding_joins(viewer_count):
             return self._cpu.describe_saturation()
         return None
 

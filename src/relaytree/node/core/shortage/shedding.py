@@ -46,13 +46,17 @@ class LoadShedder:
         return tuple(source for source, time_s in self._shed_times_s.items() if now_s < time_s + RECOVERY_BOUND_S)
 
     def record_cpu_times(self, times: CpuTimes, now_s: float) -> None:
-        """No node knows the excess of a saturated host, so each sheds a share of its channels while one is late."""
+        """No node knows the excess of a saturated host, so each sheds a share of its channels while one is late.
+
+        It keeps those that it relays, whose children would repair them. They end with their last viewer.
+        """
         node, cpu = self._node, self._node.overload.cpu
         was_late = cpu.is_host_saturated(now_s) and cpu.delay_share > 1
-        cpu.record_sample(times, self._measure_delay_share, bool(node.channels), now_s)
+        cpu.record_sample(times, self._measure_delay_share, now_s)
         node.overload.joins.update_tokens(len(node.channels), now_s)
         if was_late and cpu.is_host_saturated(now_s) and cpu.delay_share > 1:
             upstreams = self._ranking.sort_upstreams(node.incoming_links.values(), now_s)
+            upstreams = [upstream for upstream in upstreams if not upstream.channel.children.downstreams]
             for upstream in upstreams[: int(_CPU_SHED_SHARE * len(upstreams) + node.generator.random())]:
                 self._shed_channel(upstream, cpu.describe_saturation())
 
