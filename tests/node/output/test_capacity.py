@@ -38,6 +38,12 @@ async def wait_for_end(subscription) -> str:
     return [decode_end(record).reason async for record in subscription if record.kind == RecordKind.END][-1]
 
 
+@pytest.fixture
+def interpreted_writes(monkeypatch) -> None:
+    """The compiled schedule leaves every write to the function that `slow_down_writes` replaces, as with TLS 1.2."""
+    monkeypatch.setattr(Connection, "key_address", None)
+
+
 def slow_down_writes(monkeypatch, duration_s: float) -> None:
     send_segments = Connection.send_segments
 
@@ -81,6 +87,7 @@ async def test_viewers_are_refused_near_the_memory_limit_of_the_control_group(mo
         await assert_edge_is_full(edge, "memory of edge-1: 64 MiB required, 30 MiB available")
 
 
+@pytest.mark.usefixtures("interpreted_writes")
 async def test_growing_demand_is_refused_before_the_cpu_makes_viewers_late(monkeypatch) -> None:
     slow_down_writes(monkeypatch, 0.002)
     for name in ("MIN_CAPACITY", "_INITIAL_COST_WEIGHT"):  # A write costs 100 times its real cost.
@@ -97,13 +104,14 @@ async def test_growing_demand_is_refused_before_the_cpu_makes_viewers_late(monke
         assert set(await asyncio.gather(*end_tasks)) == {"shutdown"}
 
 
+@pytest.mark.usefixtures("interpreted_writes")
 async def test_loss_of_cpu_ends_the_newest_viewers_and_shows_in_the_delay_metric(monkeypatch) -> None:
     async with serve_live_edge() as edge:
         end_tasks = [asyncio.create_task(wait_for_end(await edge.subscribe())) for _ in range(40)]
         monkeypatch.setattr(load, "MIN_CAPACITY", 1)
-        slow_down_writes(monkeypatch, 0.005)
+        slow_down_writes(monkeypatch, 0.012)  # One write to each viewer exceeds the delay bound.
         assert await asyncio.wait_for(end_tasks[-10], 20) == "capacity"
-        assert compute_percentile_ms(edge.node.api.take_delay_histogram(), 99) > 150
+        assert compute_percentile_ms(edge.node.api.take_delay_histogram(), 99) > 400
         await asyncio.sleep(2)
         assert not any(task.done() for task in end_tasks[:8])
         edge.node.api.close_streams()

@@ -108,7 +108,7 @@ class StreamFailed(_Message):
 
 
 class Report(_Message):
-    """What happened since the previous report. The worker has copied every record that preceded request `number`."""
+    """What happened since the previous report. Of earlier records, the worker still refers only to recent ones."""
 
     number: int
     busy_share: float  # Of the time, spent on live output. It includes waiting for a CPU, and is smoothed.

@@ -1,25 +1,22 @@
 """When a worker writes what. Work runs in slices, so that the event loop stays responsive.
 
 Live frames come first. Cached frames and handshakes get the remaining time, and at least an eighth of it all.
-A stream that waits for its turn accumulates frames, so the number of system calls falls as the load rises.
+`output_kernels` orders the live output of groups, and writes it to their steady streams. This module writes chunks.
 """
 
 import asyncio
-import bisect
 import math
-import struct
 import time
+from array import array
 from collections import deque
-from collections.abc import Callable, Iterator, Mapping, Sequence
+from collections.abc import Callable, Iterator, Sequence
 
-from relaytree.model.delay_histogram import DELAY_BUCKET_BOUNDS_MS, DELAY_BUCKET_COUNT
 from relaytree.model.refusal import Refusal
 from relaytree.node.io.record_kernels import MAX_SEGMENT_BYTES
-from relaytree.node.stamps import remove_stamp
 from relaytree.node.timing import GAP_TIMEOUT_S, HEARTBEAT_INTERVAL_S, RECOVERY_BOUND_S
 from relaytree.node.workers.connection import Chunk, Connection, Segment, split_segments
 from relaytree.node.workers.messages import CommandBatch, Report
-from relaytree.node.workers.stream_groups import FormatGroup
+from relaytree.node.workers.stream_groups import StreamGroups
 
 MAX_BATCHING_S = 0.07
 LOAD_SMOOTHING_WEIGHT = 0.15  # Of each report.
@@ -27,27 +24,14 @@ LOAD_SMOOTHING_WEIGHT = 0.15  # Of each report.
 _MIN_BATCHING_LOAD = 0.3
 _MAX_BATCHING_LOAD = 0.5
 _MAX_UNBATCHED_REQUEST_COUNT = 32  # If more wait, batching frees time for them.
-# A frame is written at once if batching would leave less than this of its channel's delay bound.
-_BATCHING_MARGIN_S = 0.08
-_FRAME_JITTER_S = 0.004
 _SLICE_DURATION_S = 0.002
-# Of the writes of one batch that need no queue. Frames that are older are queued, so that they accumulate.
-_MAX_DIRECT_DURATION_S, _MAX_DIRECT_DELAY_S = 3 * _SLICE_DURATION_S, 10 * _SLICE_DURATION_S
 _MAX_WAITING_START_COUNT = 2  # With more, no request is read: the live frames of admitted viewers wait behind them.
 _LIVE_TO_BACKGROUND_RATIO = 7  # Of the time, while live output is due.
 _MAX_PAUSE_S = GAP_TIMEOUT_S
-_unpack_kind_and_time = struct.Struct("!B13xQ").unpack_from  # Of `RECORD_HEADER`.
-_DELAY_BUCKET_BOUNDS_S = [bound_ms / 1000 for bound_ms in DELAY_BUCKET_BOUNDS_MS]
 
 
 def encode_body(parts: list[bytes], is_chunked: bool) -> list[Segment]:
     return split_segments(b"".join((b"%x\r\n" % sum(map(len, parts)), *parts, b"\r\n") if is_chunked else parts))
-
-
-def _release_streams(group: FormatGroup) -> Iterator[Connection]:
-    """Frames that arrive until the first write are part of it."""
-    group.is_held = False
-    yield from list(group.streams)
 
 
 class OutputScheduler:
@@ -58,9 +42,10 @@ class OutputScheduler:
         self._background_duration_s = 0.0
         self._read_connection, self._fail_stream = read_connection, fail_stream
         self._loop = asyncio.get_running_loop()
-        # Groups of streams, with the time at which their output is due.
-        self._held_groups: deque[tuple[float, Iterator[Connection]]] = deque()
-        self._due_groups: deque[tuple[float, Iterator[Connection]]] = deque()
+        self.groups = StreamGroups()
+        self._round_time_s = math.inf  # When `groups` next has live output.
+        self._due_streams: deque[Iterator[Connection]] = deque()
+        self._round_streams: Iterator[Connection] | None = None  # The entry of `_due_streams` for the latest round.
         self._starting_streams: deque[tuple[float, Connection]] = deque()  # With the time at which each was added.
         self._readable_connections: deque[Connection] = deque()
         self._timer: asyncio.Handle | None = None
@@ -69,49 +54,17 @@ class OutputScheduler:
         self._busy_share = self._batching_s = 0.0
         self._report_time_s = self._observed_time_s = time.monotonic()
         self._stale_time_s = 0.0  # Output from before this time has waited through a pause of the process.
-        self._min_lag_s = math.inf
-        self._sent_bytes, self._delay_sum_s, self._delay_frame_counts = 0, 0.0, [0] * DELAY_BUCKET_COUNT
+        self._sent_bytes = 0
 
-    def add_records(
-        self, groups: Mapping[int, list[FormatGroup]], memory: memoryview, records: list[int], batch: CommandBatch
-    ) -> None:
-        """Take the fields of `WriteRecords`. Call `run_slice` afterwards.
-
-        An idle worker writes a frame that no other stream shares at once, without a copy.
-        """
-        now_s, get_time_s, fields = self._observe_time(), time.monotonic, iter(records)
-        is_idle, wall_offset_s = not self._due_groups and batch.time_s >= self._stale_time_s, time.time() - now_s
-        end_time_s = min(now_s + _MAX_DIRECT_DURATION_S, batch.time_s + _MAX_DIRECT_DELAY_S) if is_idle else 0.0
-        batching_s = self._batching_s
-        for group_id, offset, size in zip(fields, fields, fields, strict=True):
-            if group_id not in groups:
-                continue
-            kind, origin_time_us = _unpack_kind_and_time(memory, offset)
-            record = (
-                memoryview(remove_stamp(memory[offset : offset + size])) if kind else memory[offset : offset + size]
-            )
-            for group in groups[group_id]:
-                stream_format, stream = group.format, group.only_stream
-                data = record[stream_format.record_offset :] if stream_format.record_offset else record
-                if not (size := len(data)):  # An empty HTTP chunk would end the response.
-                    continue
-                if (
-                    stream is None
-                    or stream.is_blocked
-                    or stream.chunks
-                    or batching_s >= stream_format.frame_interval_s
-                    or (now_s := get_time_s()) > end_time_s
-                ):
-                    self._add_chunk(group, Chunk(data.tobytes(), batch.time_s, origin_time_us / 1e6), batch.send_time_s)
-                    continue
-                stream.send_segments(encode_body([data.tobytes()], stream_format.is_chunked))
-                self._sent_bytes += size
-                self._record_delay(now_s + wall_offset_s - origin_time_us / 1e6, 1)
+    def add_records(self, memory: memoryview, records: list[int], batch: CommandBatch) -> None:
+        """Take the fields of `WriteRecords`. Call `run_slice` afterwards."""
+        self.groups.add_frames(memory, array("q", records), batch, self._batching_s)
+        self._round_time_s = 0.0
 
     def add_stream(self, stream: Connection) -> None:
         """Write the chunks of `stream` without holding them. Call `run_slice` afterwards."""
         if stream.chunks:
-            self._due_groups.append((time.monotonic(), iter((stream,))))
+            self._due_streams.append(iter((stream,)))
 
     def record_work(self, live_duration_s: float, background_duration_s: float) -> None:
         """Account for the time that commands took."""
@@ -130,7 +83,7 @@ class OutputScheduler:
             self._starting_streams.append((time.monotonic(), connection))
         else:
             connection.resume_writing()
-            self._due_groups.append((math.inf, iter((connection,))))
+            self._due_streams.append(iter((connection,)))
         self._set_timer(0)
 
     def add_readable(self, connection: Connection) -> None:
@@ -141,25 +94,30 @@ class OutputScheduler:
         self._set_timer(0)
 
     def run_slice(self) -> None:
-        start_time_s = now_s = self._observe_time()
-        end_time_s, held_groups, due_groups = now_s + _SLICE_DURATION_S, self._held_groups, self._due_groups
-        if not (due_groups or held_groups or self._starting_streams or self._readable_connections):
-            return
-        while held_groups and held_groups[0][0] <= now_s:
-            due_groups.append(held_groups.popleft())
-        if due_groups and due_groups[0][0] <= now_s:
-            self._min_lag_s = min(self._min_lag_s, now_s - due_groups[0][0])
-        while due_groups and self._write_group(due_groups[0][1], end_time_s):
-            due_groups.popleft()
-        now_s = time.monotonic()
+        start_time_s = self._observe_time()
+        end_time_s, due_streams = start_time_s + _SLICE_DURATION_S, self._due_streams
+        if due_streams and due_streams[0] is self._round_streams:
+            self.groups.record_round_lag(start_time_s)
+        while True:
+            while due_streams and self._write_streams(due_streams[0], end_time_s):
+                due_streams.popleft()
+            if due_streams or self._round_time_s > start_time_s:
+                break
+            result = self.groups.write_groups(start_time_s, end_time_s, self._stale_time_s)
+            if isinstance(result, float):
+                self._round_time_s = result
+                break
+            self._round_streams = result
+            due_streams.append(result)
+        now_s, is_due = time.monotonic(), due_streams or self._round_time_s <= start_time_s
         self._busy_duration_s += now_s - start_time_s
-        if now_s >= self._background_time_s or not due_groups:
+        if (self._starting_streams or self._readable_connections) and (now_s >= self._background_time_s or not is_due):
             self._run_background_steps(now_s, end_time_s)
             self._background_duration_s += time.monotonic() - now_s
-        if due_groups or self._starting_streams or self._readable_connections:
+        if is_due or due_streams or self._starting_streams or self._readable_connections:
             self._set_timer(0)
-        elif held_groups:
-            self._set_timer(held_groups[0][0])
+        elif self._round_time_s < self._timer_time_s:
+            self._set_timer(self._round_time_s)
 
     def create_report(self, number: int, live_share: float, sampled_count: int, congested_count: int) -> Report:
         now_s = time.monotonic()
@@ -170,35 +128,23 @@ class OutputScheduler:
         if len(self._readable_connections) > _MAX_UNBATCHED_REQUEST_COUNT:
             batching_share = 1
         self._batching_s = MAX_BATCHING_S * min(max(batching_share, 0), 1)
+        min_lag_s, delay_sum_s, steady_bytes, delay_frame_counts = self.groups.take_statistics()
         report = Report(
             number=number,
             busy_share=self._busy_share,
             background_duration_s=self._background_duration_s,
             batching_s=self._batching_s,
-            min_lag_s=0.0 if math.isinf(self._min_lag_s) else self._min_lag_s,
+            min_lag_s=0.0 if math.isinf(min_lag_s) else min_lag_s,
             start_lag_s=now_s - self._starting_streams[0][0] if self._starting_streams else 0.0,
             live_share=live_share,
             sampled_count=sampled_count,
             congested_count=congested_count,
-            sent_bytes=self._sent_bytes,
-            delay_frame_counts=self._delay_frame_counts,
-            delay_sum_s=self._delay_sum_s,
+            sent_bytes=self._sent_bytes + steady_bytes,
+            delay_frame_counts=delay_frame_counts,
+            delay_sum_s=delay_sum_s,
         )
-        self._report_time_s, self._busy_duration_s, self._min_lag_s = now_s, 0.0, math.inf
-        self._sent_bytes, self._delay_sum_s, self._delay_frame_counts = 0, 0.0, [0] * DELAY_BUCKET_COUNT
-        self._background_duration_s = 0.0
+        self._report_time_s, self._busy_duration_s, self._background_duration_s, self._sent_bytes = now_s, 0.0, 0.0, 0
         return report
-
-    def _add_chunk(self, group: FormatGroup, chunk: Chunk, time_s: float) -> None:
-        """Queue `chunk`, which was sent to the worker at `time_s`."""
-        group.append_chunk(chunk)
-        # Only whole frame intervals add frames to a write.
-        hold_s = self._batching_s - self._batching_s % group.format.frame_interval_s
-        if not hold_s or time.time() + hold_s + _BATCHING_MARGIN_S >= chunk.origin_time_s + group.format.delay_bound_s:
-            self._due_groups.append((time_s, iter(list(group.streams))))
-        elif not group.is_held:
-            group.is_held = True
-            self._held_groups.append((time_s + hold_s + _FRAME_JITTER_S, _release_streams(group)))
 
     def _run_background_steps(self, start_time_s: float, end_time_s: float) -> None:
         starting_streams, readable_connections = self._starting_streams, self._readable_connections
@@ -215,7 +161,7 @@ class OutputScheduler:
             if now_s >= end_time_s:
                 break
 
-    def _write_group(self, streams: Iterator[Connection], end_time_s: float) -> bool:
+    def _write_streams(self, streams: Iterator[Connection], end_time_s: float) -> bool:
         """Return whether the slice has time left. Consecutive streams mostly have the same output."""
         shared_chunks: list[Chunk] = []
         shared_segments: Sequence[Segment] = ()
@@ -233,6 +179,7 @@ class OutputScheduler:
                     self._record_writes(shared_chunks, shared_count)
                 shared_chunks, shared_count = self._write_chunks(stream), 0
                 shared_segments = shared_chunks[0].segments if shared_chunks else ()
+            self.groups.promote_stream(stream)
             if get_time_s() >= end_time_s:  # After a pause of the process, the next slice checks the age of the output.
                 has_time = False
                 break
@@ -278,12 +225,7 @@ class OutputScheduler:
             self._sent_bytes += stream_count * len(chunk.data)
             if chunk.origin_time_s:
                 wait_s = time.monotonic() - chunk.arrival_time_s if is_buffering else 0.0
-                self._record_delay(wall_time_s - wait_s - chunk.origin_time_s, stream_count)
-
-    def _record_delay(self, delay_s: float, stream_count: int) -> None:
-        self._delay_frame_counts[bisect.bisect_left(_DELAY_BUCKET_BOUNDS_S, delay_s)] += stream_count
-        if delay_s > 0.0:
-            self._delay_sum_s += stream_count * delay_s
+                self.groups.record_delay(wall_time_s - wait_s - chunk.origin_time_s, stream_count)
 
     def _set_timer(self, time_s: float) -> None:
         """Make a slice run at `time_s` or earlier."""

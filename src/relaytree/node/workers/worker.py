@@ -21,7 +21,6 @@ from relaytree.node.workers.hls_messages import HlsCommand
 from relaytree.node.workers.messages import Command, CommandBatch, Event, RecordReference
 from relaytree.node.workers.output import OutputScheduler, encode_body
 from relaytree.node.workers.slow_viewers import list_slow_streams
-from relaytree.node.workers.stream_groups import StreamGroups
 
 if TYPE_CHECKING:
     from relaytree.node.io.tls.session import TlsSession
@@ -48,7 +47,7 @@ class Worker:
         self._hls = HlsCache(self._frame_memory, self._add_event, self._pass_on_input, self._scheduler.record_responses)
         self._connections: dict[int, Connection] = {}
         self._streams: dict[int, Connection] = {}
-        self._groups = StreamGroups()
+        self._groups = self._scheduler.groups
         self._events: list[Event] = []
         self._create_session: Callable[[], TlsSession | None] = lambda: None
         # The cached frames of recent starts, with their references, by the reference's identity and the format.
@@ -59,7 +58,7 @@ class Worker:
         scheduler = self._scheduler
         for command in batch.commands:
             if type(command) is messages.WriteRecords:
-                scheduler.add_records(self._groups.groups, command.memory or self._frame_memory, command.records, batch)
+                scheduler.add_records(command.memory or self._frame_memory, command.records, batch)
             else:
                 other_duration_s -= time.monotonic()
                 self._apply_command(command, batch.time_s)
@@ -94,6 +93,7 @@ class Worker:
             self._hls.apply_command(command)
         elif isinstance(command, messages.RequestReport):
             self._hls.remove_expired_entries(time.monotonic())
+            self._groups.release_frames(time_s)
             self._send_report(command.number)
         elif isinstance(command, messages.Adopt):
             if command.pid == os.getpid():
@@ -102,9 +102,12 @@ class Worker:
             from relaytree.node.io.tls import session
 
             self._create_session = functools.partial(session.TlsSession, session.create_context(command.pem))
-        elif (connection := self._connections.get(command.connection_id)) is None:
-            return
-        elif isinstance(command, messages.Write):
+        elif (connection := self._connections.get(command.connection_id)) is not None:
+            self._apply_connection_command(connection, command, time_s)
+
+    def _apply_connection_command(self, connection: Connection, command: Command, time_s: float) -> None:
+        self._groups.demote_stream(connection)
+        if isinstance(command, messages.Write):
             connection.send_segments(split_segments(command.data))
         elif isinstance(command, messages.WriteToStream):
             if connection.id in self._streams:
@@ -112,9 +115,8 @@ class Worker:
                 self._scheduler.add_stream(connection)
         elif isinstance(command, messages.SetGroup):
             self._groups.remove_stream(connection)
-            if command.group_id is None:
-                self._scheduler.add_stream(connection)  # Its group may have held its last chunks.
-            elif connection.id in self._streams and connection.format is not None:
+            self._scheduler.add_stream(connection)  # Its group may have held its last chunks.
+            if command.group_id is not None and connection.id in self._streams and connection.format is not None:
                 self._groups.add_stream(connection, connection.format, command.group_id)
         elif isinstance(command, messages.StartStream):
             self._start_stream(connection, command, time_s)
