@@ -28,6 +28,8 @@ REPORT_INTERVAL_S = 1.0
 NODE_SILENCE_TIMEOUT_S = 5 * REPORT_INTERVAL_S
 # A frontend and a planner send each other a message at least at this interval.
 PLANNER_HEARTBEAT_INTERVAL_S = 0.1
+# In a larger network, nearly every epoch changes some route of every site. Most of those carry no stream.
+MAX_BROADCAST_NODE_COUNT = 128
 MAX_RECEIPT_COUNT = 256
 MAX_PROBE_TIMEOUT_S = 60 * REPORT_INTERVAL_S
 

@@ -7,7 +7,7 @@ import msgspec
 import pytest
 
 from relaytree.node.io import tick
-from relaytree.node.timing import AVOIDANCE_DURATION_S, CHILD_TIMEOUT_S, SPARSE_PING_DELAY_S
+from relaytree.node.timing import AVOIDANCE_DURATION_S, CHILD_TIMEOUT_S, MAX_LAG_S, SPARSE_PING_DELAY_S
 from tests.support.forwarding.checks import DELAY_BOUND_S
 from tests.support.forwarding.overlay import DEFAULT_CHANNEL, Overlay
 
@@ -89,6 +89,35 @@ def test_parent_asks_for_the_epoch_that_a_move_names():
     assert report_times_s and standby.create_report(is_snapshot=False).is_awaiting_epoch
     overlay.network.run_for(1.0)
     assert not standby.create_report(is_snapshot=False).is_awaiting_epoch
+
+
+@pytest.mark.parametrize("is_batching", [False, True])
+def test_batching_node_of_a_large_network_confirms_an_epoch_in_its_periodic_report(monkeypatch, is_batching):
+    monkeypatch.setattr("relaytree.node.core.state.MAX_BROADCAST_NODE_COUNT", LEAF)
+    overlay, _ = start_overlay(1)
+    leaf, report_times_s = overlay.get_process(LEAF).core, []
+    leaf.state.is_batching, epoch = is_batching, leaf.plan.epoch
+    leaf.set_report_callback(lambda: report_times_s.append(overlay.network.now_s))
+    overlay.set_plan([PARENTS], LIMIT_KBPS // 2)
+    overlay.network.run_for(1.0)
+    assert leaf.create_report(is_snapshot=False).epoch > epoch and bool(report_times_s) != is_batching
+    report_times_s.clear()
+    overlay.network.pause_process(RELAY, 5.0)
+    overlay.network.run_for(0.5)
+    assert report_times_s  # A suspicion never waits.
+
+
+def test_rare_heartbeats_of_a_batching_parent_are_no_lag(monkeypatch):
+    overlay, sinks = start_overlay(1)
+    overlay.get_process(RELAY).core.state.is_batching = True
+    leaf = overlay.get_process(LEAF).core.state
+    monkeypatch.setattr(type(leaf.overload.cpu), "is_host_contended", True)  # Its pings are then rare too.
+    for _ in range(100):
+        leaf.overload.record_queue_sign(overlay.network.now_s)
+        leaf.checks.request_check(overlay.network.now_s)
+        overlay.network.run_for(0.1)
+        assert leaf.incoming_links[RELAY].lag.unfiltered_lag_s < MAX_LAG_S
+    assert overlay.get_parents(LEAF) == [RELAY] and sinks[0].max_delay_s < DELAY_BOUND_S
 
 
 @pytest.mark.parametrize(

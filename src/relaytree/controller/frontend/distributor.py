@@ -7,9 +7,9 @@ from itertools import chain, islice
 
 from msgspec.structs import replace
 
-from relaytree.controller.frontend.update_builder import MAX_BROADCAST_NODE_COUNT, UpdateBuilder
+from relaytree.controller.frontend.update_builder import UpdateBuilder
 from relaytree.controller.timing import BATCH_DELAY_S, TICK_INTERVAL_S
-from relaytree.model.control_messages import NodeMessage, ReportRequest, StartRequest
+from relaytree.model.control_messages import MAX_BROADCAST_NODE_COUNT, NodeMessage, ReportRequest, StartRequest
 from relaytree.model.credentials import SignedCredentials
 from relaytree.model.lost_epochs import EpochSkip
 from relaytree.model.plan_delta import PlanDelta, PlanDeltaError

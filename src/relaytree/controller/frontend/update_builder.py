@@ -7,6 +7,7 @@ from itertools import islice
 import numpy as np
 from numpy.typing import NDArray
 
+from relaytree.model.control_messages import MAX_BROADCAST_NODE_COUNT
 from relaytree.model.neighbors import NeighborTable
 from relaytree.model.node_plan import (
     INGRESS,
@@ -26,8 +27,6 @@ from relaytree.model.topology import Node, NodeRole
 
 # A node that is more epochs behind than this receives a snapshot.
 MAX_HISTORY_LENGTH = 64
-# In a larger network, nearly every epoch changes some route of every site. Most of those carry no stream.
-MAX_BROADCAST_NODE_COUNT = 128
 _MIN_COMPRESSED_ROUTE_BYTES = 8 << 10
 
 

@@ -349,8 +349,11 @@ class ForwardingCore:
         node.due_spare_polls |= {channel: None for channel, poll in node.spare_polls.items() if poll.requested_kbps}
         # The planner revokes an envelope that an unreported join cannot carry, and withdraws its refusal of one.
         has_new_envelope = update.base_epoch is None or not node.channels.keys().isdisjoint(update.descriptors)
-        if update.links or has_new_envelope or update.refusals or plan.assignment_conflicts:
+        is_waiting = update.links and not all(channel.is_healthy for channel in node.off_primary_channels)
+        if is_waiting or has_new_envelope or update.refusals or plan.assignment_conflicts:
             node.report_callback()
+        elif update.links:
+            node.report_confirmation()
         if update.links:
             node.checks.request_check(node.epoch_time_s)
         node.environment.schedule_processing()
@@ -602,7 +605,7 @@ class ForwardingCore:
         for upstream in channel.get_upstreams():
             self._upstreams.close_upstream(upstream)
         if channel.route.is_detoured:
-            self.state.report_callback()
+            self.state.report_confirmation()
         del self.state.channels[channel.index]
         channel.buffer.release_slot()
 

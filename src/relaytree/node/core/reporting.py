@@ -51,34 +51,38 @@ def create_report(node: NodeState, is_snapshot: bool) -> NodeReport:
             rate_kbps = max(rate_kbps, compute_link_requirement_kbps(outgoing_link.row, outgoing_link.load))
         if rate_kbps > outgoing_link.row.limit_kbps:
             report.excess_kbps[target] = rate_kbps
+    host_delay_ms = 1000 * overload.cpu.host_delay_s
     for source, link in node.incoming_links.items():
         # A handshake that names an earlier epoch could still reach a source that has the earlier limit.
         is_closed = link.connection is None and link.connecting_epoch in (None, node.plan.epoch)
         if is_closed and link.row.reserved_kbps > link.row.limit_kbps:
             report.closed_sources.append(source)
-        if (capacity_kbps := link.capacity.measured.get_kbps(now_s)) < math.inf:
-            report.measured_capacities_kbps[source] = round(capacity_kbps)
         if link.is_required and not link.is_reachable:
             report.suspected_sources.append(source)
-        if (delay_ms := _measure_delay_ms(link)) > compute_typical_delay_ms(
-            link.row
-        ) + 1000 * overload.cpu.host_delay_s:
+        delay_ms = _measure_delay_ms(link) if link.upstreams else 0.0
+        if delay_ms and delay_ms > compute_typical_delay_ms(link.row) + host_delay_ms:
             report.slow_sources_ms[source] = delay_ms
         if now_s < link.move_hold_time_s + RECOVERY_BOUND_S and link.unplanned_delay_ms:
             report.slow_sources_ms[source] = link.row.hop_delay_ms + link.unplanned_delay_ms
-    if not overload.is_ingress_limited(now_s):
-        links = node.incoming_links.values()
-        report.lagging_sources = tuple(
-            each.source for each in links if _has_lagged(each, now_s) or _is_late(node, each)
-        )
-    report.short_sources = tuple(
-        link.source
-        for link in node.incoming_links.values()
-        if link.capacity.is_full(0, now_s) or link.capacity.is_near_measured_capacity(now_s)
-    )
+    _report_shortages(node, report, now_s)
     if now_s < overload.stall_end_s + HEARTBEAT_INTERVAL_S:
         report.short_sources += (node.plan.index,)
     return report
+
+
+def _report_shortages(node: NodeState, report: NodeReport, now_s: float) -> None:
+    """Queues are measured only while the checks are unsettled, and until the last measurement has expired."""
+    is_measuring = not node.checks.is_settled
+    links = [link for link in node.incoming_links.values() if is_measuring or link.delay.excess_ms]
+    if links and not node.overload.is_ingress_limited(now_s):
+        report.lagging_sources = tuple(
+            link.source for link in links if _has_lagged(link, now_s) or _is_late(node, link)
+        )
+    for link in links:
+        if (capacity_kbps := link.capacity.measured.get_kbps(now_s)) < math.inf:
+            report.measured_capacities_kbps[link.source] = round(capacity_kbps)
+        if link.capacity.is_full(0, now_s) or link.capacity.is_near_measured_capacity(now_s):
+            report.short_sources += (link.source,)
 
 
 def _report_routes(node: NodeState, report: NodeReport) -> None:
@@ -113,7 +117,7 @@ def _is_late(node: NodeState, link: IncomingLink) -> bool:
 
 
 def _measure_delay_ms(link: IncomingLink) -> float:
-    if not link.upstreams or len(link.round_trips_ms) < ROUND_TRIP_SAMPLE_COUNT:
+    if len(link.round_trips_ms) < ROUND_TRIP_SAMPLE_COUNT:
         return 0.0
     return min(link.round_trips_ms) - link.min_round_trip_ms / 2
 

@@ -10,6 +10,7 @@ from enum import Enum, auto
 from typing import Protocol
 
 from relaytree.model.admission import NO_LOAD, compute_typical_delay_ms
+from relaytree.model.control_messages import MAX_BROADCAST_NODE_COUNT
 from relaytree.model.node_plan import NO_NODE, Link, NodePlan
 from relaytree.model.origin_assignment import EPOCH_SHIFT
 from relaytree.model.rate_requests import BACKLOG_STATE_SIZE, RateRequest
@@ -63,6 +64,7 @@ from relaytree.node.timing import (
     PING_INTERVAL_S,
     RECOVERY_BOUND_S,
     REROUTING_DURATION_S,
+    SPARSE_PING_DELAY_S,
     STALL_TIMEOUT_S,
 )
 
@@ -568,6 +570,7 @@ class NodeState:
         self.awaited_epoch = 0  # The latest that a child has named.
         self.checks = CheckSchedule()
         self.leaf_tick_s = 0.0  # How long the driver may leave sparse links unread. See `io.tick`.
+        self.is_batching = False  # The node has only sparse links, and its host is so busy that it uses long ticks.
         self.counters = NodeCounters()
         self.is_draining = False
         self.has_leader = True  # A planner that can save epochs receives the node's reports.
@@ -629,6 +632,14 @@ class NodeState:
         self.changed_channels[channel] = None
         channel.leave_hot_path()
 
+    def report_confirmation(self) -> None:
+        """Report a change that only confirms an epoch or a move, and so lets the planner release a reservation.
+
+        In a large network, these are most of a sparse node's reports. On a busy host, the periodic one suffices.
+        """
+        if not (self.is_batching and len(self.plan.directory.nodes) > MAX_BROADCAST_NODE_COUNT):
+            self.report_callback()
+
     def await_epoch(self, epoch: int) -> bool:
         """Return whether the node lacks `epoch`. If so, ask for it: an epoch that concerns only a child comes late."""
         is_missing = epoch > (self.plan.epoch or 0)
@@ -680,12 +691,14 @@ class NodeState:
         wait_ms = int(1000 * min(link.shaper.compute_token_wait_s(now_s), CHILD_TIMEOUT_S))
         # Every path to a channel starts at its origin, so leaving a slow origin gains nothing.
         is_slow = self.overload.is_slow(now_s) and self.plan.directory.nodes[self.plan.index].role == "edge"
+        extra_interval_s = 0.0
         if link.heartbeats.is_sparse and not (is_slow or link.shaper.has_backlog):
-            link.shaper.heartbeat_time_s = now_s + PING_INTERVAL_S  # The answers to pings measure its delay.
+            extra_interval_s = SPARSE_PING_DELAY_S * self.is_batching  # The answers to pings then measure its delay.
+            link.shaper.heartbeat_time_s = now_s + PING_INTERVAL_S + extra_interval_s
         else:
             link.shaper.heartbeat_time_s = now_s + HEARTBEAT_INTERVAL_S - now_s % HEARTBEAT_INTERVAL_S
         fields = link.heartbeats.is_sparse, int(1000 * now_s), wait_ms, is_slow
-        return encode_message(Heartbeat(*fields, ping_time_ms))
+        return encode_message(Heartbeat(*fields, ping_time_ms, int(1000 * extra_interval_s)))
 
     def create_ping(self, link: IncomingLink) -> bytes:
         now_s, interval_s = self.clock(), KEEPALIVE_INTERVAL_S if link.is_source_slow else PING_INTERVAL_S

@@ -263,6 +263,7 @@ class Heartbeat(Message, tag=12):
     token_wait_ms: ShortDuration = 0  # The part of its delay that the link's reservation causes.
     is_slow: bool = False  # The sender itself receives or forwards frames late.
     ping_time_ms: SignedTime | None = None  # Set in the answer to a `Ping`.
+    extra_interval_ms: ShortDuration = 0  # The next heartbeat of a sparse link may follow this much later than usual.
 
 
 class CycleProbe(Message, tag=14):

@@ -22,7 +22,7 @@ from relaytree.node.io.connections import READ_EVENTS, PlainConnection
 from relaytree.node.io.host_load import read_host_load
 from relaytree.node.io.reader import BatchReader
 from relaytree.node.io.receive_arena import ReceiveArena
-from relaytree.node.io.tick import EXTENDED_TICK_S, MIN_TICK_S, TickController, read_scheduler_times
+from relaytree.node.io.tick import EXTENDED_TICK_S, MAX_TICK_S, MIN_TICK_S, TickController, read_scheduler_times
 from relaytree.node.io.writer import BatchWriter
 from relaytree.node.timing import SUSPICION_TIMEOUT_S
 from relaytree.runtime.limits import count_available_cpus
@@ -57,6 +57,7 @@ class Poller:
         self._cpu_time_s: float | None = None  # At the end of the previous poll, unless the core was settled.
         self._request_count = 0  # Calls of `schedule_poll` since the previous poll.
         self._yield_count = 0
+        self._was_settled = False  # In a poll since the latest measurement of the load.
         self._is_watching = False
         self._is_closed = False
         self._set_watching(True)
@@ -85,7 +86,10 @@ class Poller:
         if now_s >= self._ticks.adjustment_time_s:
             run_time_ns, wait_time_ns, slice_count = read_scheduler_times()
             self._ticks.adjust_tick(now_s, run_time_ns, wait_time_ns)
-            self._core.state.leaf_tick_s = self._ticks.leaf_tick_s
+            node = self._core.state
+            node.leaf_tick_s = self._ticks.leaf_tick_s
+            node.is_batching = self._was_settled and bool(node.channels) and self._ticks.relay_tick_s > MAX_TICK_S
+            self._was_settled = False
             required_s = time.thread_time() - self.deferrable_cpu_time_s
             times = CpuTimes(required_s, wait_time_ns / 1e9, slice_count, *read_host_load())
             self._core.record_cpu_times(times, now_s)
@@ -118,6 +122,7 @@ class Poller:
         deadline_s = core.process_events()
         if core.state.checks.is_settled and not core.state.channel_deadlines_s:
             tick_s, burst_s, self._cpu_time_s = self._ticks.tick_s, POLL_BURST_COUNT * MIN_TICK_S, None
+            self._was_settled = True
             max_tick_s = self._ticks.relay_tick_s if core.state.active_outgoing_links else self._ticks.leaf_tick_s
         else:
             tick_s = max_tick_s = self._compute_tick_s(now_s)

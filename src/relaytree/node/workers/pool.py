@@ -32,7 +32,7 @@ STALLED_CONNECTION_TIMEOUT_S = 120.0
 FIRST_REQUEST_TIMEOUT_S = 30.0  # It includes the TLS handshake.
 _EXCESS_REQUEST_TIMEOUT_S = 1.0  # The same above the connection limit, where other clients wait for the descriptor.
 IDLE_PROCESS_TIMEOUT_S = 30.0
-_SMALL_NODE_REPORT_INTERVAL_S = 5 * REPORT_INTERVAL_S  # Each round wakes the process.
+_SMALL_NODE_REPORT_INTERVAL_S = 10 * REPORT_INTERVAL_S  # Each round wakes the process.
 _RETAINED_REPORT_COUNT = 24  # Shared memory keeps 2 s of frames, which covers most resumes and keyframe starts.
 # The relay process serves this much load itself before it starts a worker process; less if forwarding keeps it busy.
 MAX_LOCAL_LOAD = MIN_CAPACITY

@@ -73,7 +73,8 @@ class LagMeter:
             lag_s = 0.0
         self._heartbeat_lag_s = min(lag_s, self._heartbeat_lag_s) if is_after_stall else lag_s
         self._heartbeat_size = received_size
-        self._due_time_s = now_s + (PING_INTERVAL_S if heartbeat.is_sparse else HEARTBEAT_INTERVAL_S)
+        interval_s = PING_INTERVAL_S if heartbeat.is_sparse else HEARTBEAT_INTERVAL_S
+        self._due_time_s = now_s + interval_s + heartbeat.extra_interval_ms / 1000
 
     def record_jitter(self) -> None:
         """Count the latest lag as normal for the path and the machines."""

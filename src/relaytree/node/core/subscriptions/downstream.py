@@ -482,7 +482,7 @@ class DownstreamManager:
         had_excess = shaper.rate_kbps > row.limit_kbps
         shaper.set_rate(min(row.reserved_kbps, max(row.limit_kbps, min(required_kbps, shaper.rate_kbps))))
         if had_excess and shaper.rate_kbps <= row.limit_kbps:
-            self._node.report_callback()
+            self._node.report_confirmation()
 
     def _describe_loss(self) -> Refusal:
         return Refusal("unreachable", f"{self._node.plan.name} has lost its parent for the channel")

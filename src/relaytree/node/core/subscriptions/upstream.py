@@ -285,7 +285,7 @@ class UpstreamManager:
         route = active.channel.route
         is_detoured = active.link.source != route.parents[0]
         if is_detoured != route.is_detoured and route.candidate is None:
-            self._node.report_callback()  # The end of a detour acknowledges a move.
+            self._node.report_confirmation()  # The end of a detour acknowledges a move.
         route.is_detoured = is_detoured
 
     def shed_channel(self, active: Upstream, refusal: Refusal) -> None:
