@@ -6,6 +6,7 @@ from collections import Counter
 import msgspec
 import pytest
 
+from relaytree.model.node_plan import LINK_FORMAT, NodeUpdate
 from relaytree.node.io import tick
 from relaytree.node.timing import AVOIDANCE_DURATION_S, CHILD_TIMEOUT_S, MAX_LAG_S, SPARSE_PING_DELAY_S
 from tests.support.forwarding.checks import DELAY_BOUND_S
@@ -98,7 +99,8 @@ def test_batching_node_of_a_large_network_confirms_an_epoch_in_its_periodic_repo
     leaf, report_times_s = overlay.get_process(LEAF).core, []
     leaf.state.is_batching, epoch = is_batching, leaf.plan.epoch
     leaf.set_report_callback(lambda: report_times_s.append(overlay.network.now_s))
-    overlay.set_plan([PARENTS], LIMIT_KBPS // 2)
+    row = leaf.plan.incoming_links[STANDBY]._replace(limit_kbps=LIMIT_KBPS // 2, join_limit_kbps=0)
+    leaf.apply_update(NodeUpdate(epoch + 1, "hash", epoch, links=LINK_FORMAT.pack(*row)))
     overlay.network.run_for(1.0)
     assert leaf.create_report(is_snapshot=False).epoch > epoch and bool(report_times_s) != is_batching
     report_times_s.clear()

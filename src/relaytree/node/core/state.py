@@ -570,7 +570,7 @@ class NodeState:
         self.awaited_epoch = 0  # The latest that a child has named.
         self.checks = CheckSchedule()
         self.leaf_tick_s = 0.0  # How long the driver may leave sparse links unread. See `io.tick`.
-        self.is_batching = False  # The node has only sparse links, and its host is so busy that it uses long ticks.
+        self.is_batching = False  # The node has only sparse channels, and its host is so busy that it uses long ticks.
         self.counters = NodeCounters()
         self.is_draining = False
         self.has_leader = True  # A planner that can save epochs receives the node's reports.
@@ -631,6 +631,11 @@ class NodeState:
         """Have the next `process_events` bring the channel's subscriptions in line with its state."""
         self.changed_channels[channel] = None
         channel.leave_hot_path()
+
+    def has_only_sparse_channels(self) -> bool:
+        """Return whether the node has channels, and each has a longer frame interval than that of heartbeats."""
+        definitions = self.plan.directory.channels
+        return bool(self.channels) and all(definitions[index].fps * HEARTBEAT_INTERVAL_S < 1 for index in self.channels)
 
     def report_confirmation(self) -> None:
         """Report a change that only confirms an epoch or a move, and so lets the planner release a reservation.

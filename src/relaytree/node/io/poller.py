@@ -57,7 +57,6 @@ class Poller:
         self._cpu_time_s: float | None = None  # At the end of the previous poll, unless the core was settled.
         self._request_count = 0  # Calls of `schedule_poll` since the previous poll.
         self._yield_count = 0
-        self._was_settled = False  # In a poll since the latest measurement of the load.
         self._is_watching = False
         self._is_closed = False
         self._set_watching(True)
@@ -88,8 +87,7 @@ class Poller:
             self._ticks.adjust_tick(now_s, run_time_ns, wait_time_ns)
             node = self._core.state
             node.leaf_tick_s = self._ticks.leaf_tick_s
-            node.is_batching = self._was_settled and bool(node.channels) and self._ticks.relay_tick_s > MAX_TICK_S
-            self._was_settled = False
+            node.is_batching = self._ticks.relay_tick_s > MAX_TICK_S and node.has_only_sparse_channels()
             required_s = time.thread_time() - self.deferrable_cpu_time_s
             times = CpuTimes(required_s, wait_time_ns / 1e9, slice_count, *read_host_load())
             self._core.record_cpu_times(times, now_s)
@@ -122,8 +120,10 @@ class Poller:
         deadline_s = core.process_events()
         if core.state.checks.is_settled and not core.state.channel_deadlines_s:
             tick_s, burst_s, self._cpu_time_s = self._ticks.tick_s, POLL_BURST_COUNT * MIN_TICK_S, None
-            self._was_settled = True
             max_tick_s = self._ticks.relay_tick_s if core.state.active_outgoing_links else self._ticks.leaf_tick_s
+        elif core.state.is_batching:  # Haste in each join or repair would take the CPU time that all of them wait for.
+            tick_s = max_tick_s = self._ticks.unsettled_tick_s
+            burst_s, self._cpu_time_s = POLL_BURST_COUNT * MIN_TICK_S, None
         else:
             tick_s = max_tick_s = self._compute_tick_s(now_s)
             burst_s = POLL_BURST_COUNT * tick_s

@@ -12,6 +12,8 @@ MAX_TICK_S = 0.025
 # the tick grows. A relay gets its own only while it waits for this multiple of its time on a CPU.
 MAX_LEAF_TICK_S, MAX_RELAY_TICK_S = 0.065, 0.045
 RELAY_WAIT_RATIO = 1.5
+# Above this multiple, a node with only sparse channels has a relay's tick even during a join or a repair.
+UNSETTLED_WAIT_RATIO = 12.0
 # A frame waits for the next poll, and then for that poll's work. The shortest tick is extended, up to the first of
 # these durations, as far as the sum stays within the second.
 EXTENDED_TICK_S = 0.006
@@ -45,7 +47,7 @@ def read_scheduler_times(pid: int | str = "self") -> SchedulerTimes:
 
 class TickController:
     def __init__(self) -> None:
-        self.tick_s = self.leaf_tick_s = self.relay_tick_s = MIN_TICK_S
+        self.tick_s = self.leaf_tick_s = self.relay_tick_s = self.unsettled_tick_s = MIN_TICK_S
         self.adjustment_time_s = self._previous_cpu_duration_s = 0.0
         self._run_time_ns = self._wait_time_ns = 0
 
@@ -70,5 +72,7 @@ class TickController:
         self.leaf_tick_s = MIN_TICK_S + growth_share * (MAX_LEAF_TICK_S - MIN_TICK_S)
         factor = GROWTH_FACTOR if wait_duration_ns > RELAY_WAIT_RATIO * run_duration_ns else DECAY_FACTOR
         self.relay_tick_s = min(max(self.tick_s, self.relay_tick_s * factor), MAX_RELAY_TICK_S)
+        is_starved = wait_duration_ns > UNSETTLED_WAIT_RATIO * run_duration_ns
+        self.unsettled_tick_s = self.relay_tick_s if is_starved else self.tick_s
         self._run_time_ns, self._wait_time_ns = run_time_ns, wait_time_ns
         self.adjustment_time_s = now_s + ADJUSTMENT_INTERVAL_S
