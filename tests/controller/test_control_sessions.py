@@ -5,21 +5,14 @@ import time
 from collections import Counter
 from contextlib import asynccontextmanager
 
-import pytest
-
 from relaytree.model.control_messages import Acknowledgement, ReportRequest
 from relaytree.node.control import sessions as control_sessions
 from relaytree.node.control.sessions import SessionPool
+from relaytree.node.timing import MAX_SUSPICION_EXTENSION_S
 from relaytree.runtime.config import Endpoint
 from tests.support.waiting import wait_until
 
 SITES = ("home", "east", "west")
-
-
-@pytest.fixture(autouse=True)
-def ignore_host_load(monkeypatch):
-    """The load of other tests must not lengthen the timeouts."""
-    monkeypatch.setattr(control_sessions, "read_scheduler_times", lambda: (0, 0))
 
 
 class ScriptedConnection:
@@ -178,12 +171,9 @@ async def test_outage_of_all_planners_causes_no_tunnel_request_and_silent_fronte
         await wait_until(lambda: network.tunnel_request_count)
 
 
-async def test_node_on_a_saturated_host_waits_longer_before_it_asks_for_a_tunnel(monkeypatch):
-    def read_saturated_times_ns():
-        return time.monotonic_ns() // 10, 3 * time.monotonic_ns()
-
-    monkeypatch.setattr(control_sessions, "read_scheduler_times", read_saturated_times_ns)
+async def test_node_on_a_saturated_host_waits_longer_before_it_asks_for_a_tunnel():
     async with run_network() as network:
+        network.pool.measure_host_delay = lambda _max_age_s: MAX_SUSPICION_EXTENSION_S
         await wait_until(lambda: network.pool.host_delay_s > 0.4)
         network.silent_sites.update(("east", "west"))
         start_time_s, request_count = time.monotonic(), network.tunnel_request_count

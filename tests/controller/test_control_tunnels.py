@@ -9,7 +9,6 @@ import pytest
 from relaytree.model.control_messages import Acknowledgement
 from relaytree.model.neighbors import Neighbor, NeighborTable
 from relaytree.model.node_plan import NodePlan
-from relaytree.node.control import sessions as control_sessions
 from relaytree.node.control.client import ControlClient, open_frontend_connection
 from relaytree.node.control.peers import PeerService, TunnelRequest
 from relaytree.node.control.sessions import SessionPool
@@ -81,12 +80,6 @@ class Network:
                 connection.send(Acknowledgement(self.has_leader and not is_cut_off, is_cut_off))
         finally:
             self.connected_names.remove(connection.peer.name)
-
-
-@pytest.fixture(autouse=True)
-def ignore_host_load(monkeypatch):
-    """The load of other tests must not lengthen the timeouts."""
-    monkeypatch.setattr(control_sessions, "read_scheduler_times", lambda: (0, 0))
 
 
 @pytest.fixture

@@ -63,6 +63,7 @@ async def serve_node(options: ProcessOptions, event_log: EventLog) -> None:
             peers,
             api.complete_report,
             api.confirmations,
+            node.measure_host_delay,
         )
         control_tasks = [tasks.create_task(control)]
         if process_config.role == "edge":

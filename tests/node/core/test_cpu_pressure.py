@@ -7,6 +7,7 @@ import pytest
 
 from relaytree.node.core.links.cpu_pressure import SAMPLE_INTERVAL_S, CpuPressure, CpuTimes
 from relaytree.node.core.links.join_limiter import REFUSAL_RETENTION_S, JoinLimiter
+from relaytree.node.timing import SUSPICION_TIMEOUT_S
 
 SLICE_COUNT, CHANNEL_COUNT = 20, 10
 
@@ -59,6 +60,29 @@ def test_node_with_short_waits_notices_the_run_queue_of_its_host(idle_share, exp
     host = Host()
     host.add_samples(4, 0.002, idle_share=idle_share, runnable_count=14.0)
     assert host.count_admitted_joins() == expected_count
+
+
+@pytest.mark.parametrize("wait_s", [0.0, 0.0002, 0.002])
+def test_process_with_few_competitors_has_no_host_delay(wait_s):
+    host = Host()
+    host.add_samples(20, wait_s)
+    assert host.pressure.host_delay_s == 0
+
+
+def test_host_delay_follows_a_saturation_and_its_end():
+    host = Host()
+    host.add_samples(10, 0.0)
+    host.add_samples(4, 0.008)
+    assert host.pressure.host_delay_s > SUSPICION_TIMEOUT_S
+    host.add_samples(10, 0.0)
+    assert host.pressure.host_delay_s == 0
+
+
+def test_one_wait_of_an_idle_process_causes_no_host_delay():
+    pressure = CpuPressure("edge")
+    for index, wait_s in enumerate([0.0] * 10 + [0.005]):
+        pressure.record_sample(CpuTimes(0.0001 * index, wait_s, index), lambda: 0.0, index * SAMPLE_INTERVAL_S)
+    assert pressure.host_delay_s == 0
 
 
 def test_saturation_without_a_refusal_leaves_no_limit():

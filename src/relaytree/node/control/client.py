@@ -30,7 +30,14 @@ from relaytree.model.node_plan import NodePlan, NodeUpdate, StaleIndexes, decomp
 from relaytree.model.reports import NodeReport
 from relaytree.model.token_bucket import TokenBucket
 from relaytree.node.control.peers import PeerService, TunnelRequest
-from relaytree.node.control.sessions import RESPONSE_CHECK_INTERVAL_S, Connect, Route, Session, SessionPool
+from relaytree.node.control.sessions import (
+    RESPONSE_CHECK_INTERVAL_S,
+    Connect,
+    MeasureHostDelay,
+    Route,
+    Session,
+    SessionPool,
+)
 from relaytree.node.control.tunnels import Tunnels
 from relaytree.node.timing import PARENT_TIMEOUT_S
 from relaytree.runtime.config import ClusterConfig, Endpoint, ProcessOptions, load_current_endpoint, load_process_config
@@ -80,6 +87,7 @@ async def run_control_connection(
     peers: PeerService | None = None,
     complete_report: Callable[[NodeReport], None] = lambda _report: None,
     confirmations: EpochConfirmations | None = None,
+    measure_host_delay: MeasureHostDelay | None = None,
 ) -> None:
     """Run until cancelled. Without `peers`, the node neither uses nor offers tunnels."""
     credentials = load_credentials(options.config_directory, options.name)
@@ -97,6 +105,8 @@ async def run_control_connection(
         tunnels = Tunnels(peers, credentials, process.site, config.frontends)
         tunnels.neighbors = process.neighbors
     client = ControlClient(data_plane, process.site, config.frontends, connect_frontend, take_delay_histogram, tunnels)
+    if measure_host_delay is not None:
+        client.pool.measure_host_delay = measure_host_delay
     client.complete_report = complete_report
     if confirmations is not None:
         client.confirmations, confirmations.send_request = confirmations, client.send_confirmation_request
@@ -126,7 +136,7 @@ class ControlClient:
         open_tunnel = (
             None if tunnels is None else partial(self._open_tunnel, tunnels, {each.site for each in frontends})
         )
-        self._pool = SessionPool(node.plan.name, site, frontends, connect_frontend, self, open_tunnel)
+        self.pool = SessionPool(node.plan.name, site, frontends, connect_frontend, self, open_tunnel)
         self.complete_report: Callable[[NodeReport], None] = lambda _report: None
         self.confirmations = EpochConfirmations(lambda: node.plan.epoch)
         self._loop = asyncio.get_running_loop()
@@ -151,11 +161,11 @@ class ControlClient:
         async with self._tasks:
             self._tasks.create_task(self._send_periodic_reports())
             self._tasks.create_task(self._verify_connections())
-            await self._pool.run()  # Its sessions add to `_tasks`, so a cancellation must end them before that group.
+            await self.pool.run()  # Its sessions add to `_tasks`, so a cancellation must end them before that group.
 
     async def find_route(self, excluded_site: str) -> Route:
         """Return the next hop toward a frontend outside `excluded_site` that reaches the leader now."""
-        with self._pool.request_route(excluded_site) as request:
+        with self.pool.request_route(excluded_site) as request:
             end_time_s = self._loop.time() + PARENT_TIMEOUT_S  # It covers an election.
             while not request.done() and self._loop.time() < end_time_s:
                 self._send_heartbeats()
@@ -163,7 +173,7 @@ class ControlClient:
             return await request
 
     def send_confirmation_request(self, request: ConfirmationRequest) -> None:
-        for session in self._pool.get_sessions():
+        for session in self.pool.get_sessions():
             session.connection.send(request)
 
     def get_node_count(self) -> int:
@@ -177,7 +187,7 @@ class ControlClient:
             epoch_hash=plan.epoch_hash,
             signed_credentials=self._signed_credentials,
         )
-        self._pool.send_request(session, encode_message(hello))
+        self.pool.send_request(session, encode_message(hello))
 
     def handle_message(self, session: Session, message: MessageToNode) -> None:
         if isinstance(message, NodeUpdate):
@@ -226,14 +236,14 @@ class ControlClient:
         await asyncio.sleep(random.uniform(0, REPORT_INTERVAL_S))
         while True:
             for _ in range(round(DELAY_REPORT_INTERVAL_S / REPORT_INTERVAL_S)):
-                self._node.set_leader_contact(any(each.has_leader for each in self._pool.get_sessions()))
+                self._node.set_leader_contact(any(each.has_leader for each in self.pool.get_sessions()))
                 has_sent_report = self._send_report(is_snapshot=False)
-                for session in self._pool.get_sessions():
+                for session in self.pool.get_sessions():
                     if not (has_sent_report and session.is_reporting):
-                        self._pool.send_request(session, _ENCODED_HEARTBEAT)
+                        self.pool.send_request(session, _ENCODED_HEARTBEAT)
                 await asyncio.sleep(REPORT_INTERVAL_S)
             frame_counts = self._take_delay_histogram()
-            sessions = [session for session in self._pool.get_sessions() if session.has_leader]
+            sessions = [session for session in self.pool.get_sessions() if session.has_leader]
             if sessions and any(frame_counts):
                 sessions[0].connection.send(DelayReport(frame_counts))
 
@@ -254,7 +264,7 @@ class ControlClient:
                 silent_sites == sites or tunnels.get_frontend_site(connection.peer.name) in silent_sites
             ):
                 return  # Only this node's own uplink may have failed.
-            if cut_sites := silent_sites & self._pool.get_silent_sites():
+            if cut_sites := silent_sites & self.pool.get_silent_sites():
                 self._cut_sites, self._cut_sites_expiry_s, self._previous_encoded_state = (
                     tuple(cut_sites),
                     expiry_s,
@@ -263,21 +273,21 @@ class ControlClient:
                 self._send_report(is_snapshot=False)
 
         expiry_s = self._loop.time() + PARENT_TIMEOUT_S
-        host_delay_s = self._pool.host_delay_s  # On a saturated host, a missed ping is no evidence of a cut.
+        host_delay_s = self.pool.host_delay_s  # On a saturated host, a missed ping is no evidence of a cut.
         is_pinging = is_cut_off and host_delay_s < 2 * RESPONSE_CHECK_INTERVAL_S
         sites = tunnels.select_pinged_sites(frontend_sites) if is_pinging else set()
-        search = self._tasks.create_task(tunnels.find_silent_sites(sites, self._pool.ping_timeout_s))
+        search = self._tasks.create_task(tunnels.find_silent_sites(sites, self.pool.ping_timeout_s))
         connection, neighbor = await tunnels.open_tunnel(timeout_s, is_cut_off, host_delay_s)
         self._tasks.create_task(report_cut_sites())
         return connection, neighbor
 
     def _send_heartbeats(self) -> None:
-        for session in self._pool.get_sessions():
+        for session in self.pool.get_sessions():
             if not session.request_times_s:
-                self._pool.send_request(session, _ENCODED_HEARTBEAT)
+                self.pool.send_request(session, _ENCODED_HEARTBEAT)
 
     def _schedule_urgent_report(self) -> None:
-        if self._urgent_report_timer is None and not any(session.is_throttled for session in self._pool.get_sessions()):
+        if self._urgent_report_timer is None and not any(session.is_throttled for session in self.pool.get_sessions()):
             time_s = max(self._loop.time(), self._next_urgent_report_time_s)
             self._urgent_report_timer = self._loop.call_at(time_s, self._send_urgent_report)
 
@@ -285,17 +295,17 @@ class ControlClient:
         self._urgent_report_timer = None
         budget, now_s = self._urgent_report_budget, self._loop.time()
         budget.consume_tokens(now_s, self._send_report(is_snapshot=False))
-        interval_s = max(MIN_URGENT_REPORT_INTERVAL_S, budget.compute_wait_s(1), self._pool.host_delay_s)
+        interval_s = max(MIN_URGENT_REPORT_INTERVAL_S, budget.compute_wait_s(1), self.pool.host_delay_s)
         self._next_urgent_report_time_s = now_s + interval_s
 
     def _send_report(self, is_snapshot: bool) -> bool:
         """Send a report to each frontend that expects reports, unless nothing changed; return whether it was sent."""
-        sessions = [session for session in self._pool.get_sessions() if session.is_reporting]
+        sessions = [session for session in self.pool.get_sessions() if session.is_reporting]
         if not sessions:
             return False
         plan, state = self._node.plan, self._node.create_report(is_snapshot)
         self.complete_report(state)
-        if self._pool.has_tunnel or plan.directory.nodes[plan.index].role == "origin":
+        if self.pool.has_tunnel or plan.directory.nodes[plan.index].role == "origin":
             self._is_verification_due.set()
         else:
             self._is_verification_due.clear()
@@ -311,7 +321,7 @@ class ControlClient:
         encoded_report = encode_message(report)
         self._previous_encoded_state = encoded_state
         for session in sessions:
-            self._pool.send_request(session, encoded_report)
+            self.pool.send_request(session, encoded_report)
         return True
 
     def _answer_probe(self, session: Session, probe: Probe) -> None:
@@ -331,7 +341,7 @@ class ControlClient:
             # A probe round must not wait for the longer timeout of a routine check.
             if (key := (peer, probe.timeout_s)) not in self._peer_probes:
                 # A failure counts toward a verdict, and both ends of the probe may wait for a CPU.
-                timeout_s = probe.timeout_s + 2 * self._pool.host_delay_s
+                timeout_s = probe.timeout_s + 2 * self.pool.host_delay_s
                 self._peer_probes[key] = self._tasks.create_task(self._node.probe_peer(peer, timeout_s))
                 self._loop.call_later(PROBE_SHARING_DURATION_S, self._peer_probes.pop, key)
             self._tasks.create_task(await_result(self._peer_probes[key]))

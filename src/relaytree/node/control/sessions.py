@@ -19,8 +19,6 @@ import structlog
 
 from relaytree.model.control_messages import NODE_SILENCE_TIMEOUT_S, REPORT_INTERVAL_S, Acknowledgement, MessageToNode
 from relaytree.model.neighbors import Neighbor
-from relaytree.node.io.host_delay import HostDelayMeter
-from relaytree.node.io.tick import read_scheduler_times
 from relaytree.runtime.config import Endpoint
 from relaytree.runtime.messages import MessageConnection, MessageError
 
@@ -52,6 +50,8 @@ _TIMER_RESOLUTION_S = 0.002
 _SILENT_CHECK_COUNT = 2
 
 Connect = Callable[[Endpoint, float], Awaitable[MessageConnection[MessageToNode]]]
+# It returns how long other processes of the host can delay a message, from a sample of at most the given age.
+MeasureHostDelay = Callable[[float], float]
 OpenTunnel = Callable[[float, bool], Awaitable[tuple[MessageConnection[MessageToNode], Neighbor]]]
 Route = Endpoint | Neighbor  # The next hop of a session.
 
@@ -115,7 +115,8 @@ class SessionPool:
         self._rotation_interval_s = MIN_ROTATION_INTERVAL_S
         self._rotation_time_s: float | None = None
         self._response_time_s = 0.0
-        self._host = HostDelayMeter()
+        self.measure_host_delay: MeasureHostDelay = lambda _max_age_s: 0.0
+        self.host_delay_s = 0.0
         self._long_connect_timeouts_s = [LONG_TIMEOUT_S, LONG_TIMEOUT_S]
         self._has_epoch = asyncio.Event()
         self._open_tunnel = open_tunnel
@@ -135,10 +136,6 @@ class SessionPool:
     @property
     def ping_timeout_s(self) -> float:
         return self._extend_timeout(RESPONSE_CHECK_INTERVAL_S)
-
-    @property
-    def host_delay_s(self) -> float:
-        return self._host.delay_s
 
     def get_silent_sites(self) -> set[str]:
         """Return the sites of the frontends that have stopped answering on direct connections."""
@@ -252,7 +249,7 @@ class SessionPool:
         return session.missed_check_count < _SILENT_CHECK_COUNT
 
     def _get_answer_timeout_s(self) -> float:
-        return max(RESPONSE_CHECK_INTERVAL_S + self._host.delay_s, self.ping_timeout_s / 2)
+        return max(RESPONSE_CHECK_INTERVAL_S + self.host_delay_s, self.ping_timeout_s / 2)
 
     async def _run_slot(self, slot: int) -> None:
         retry_delay_s = MIN_RETRY_DELAY_S
@@ -268,7 +265,7 @@ class SessionPool:
             if self._loop.time() - start_time_s > MAX_RETRY_DELAY_S:
                 retry_delay_s = MIN_RETRY_DELAY_S
             delay_s, retry_delay_s = retry_delay_s, min(2 * retry_delay_s, MAX_RETRY_DELAY_S)
-            delay_s += RESPONSE_TIME_MULTIPLE * self._host.delay_s
+            delay_s += RESPONSE_TIME_MULTIPLE * self.host_delay_s
             if self._reaches_leader(1 - slot):
                 delay_s = max(4 * delay_s, self._listener.get_node_count() / RECONNECTIONS_PER_S)
             if slot == 1 and not self._has_epoch.is_set() and self._long_connect_timeouts_s[slot] > LONG_TIMEOUT_S:
@@ -360,7 +357,7 @@ class SessionPool:
     def _record_response_time(self, session: Session, response_time_s: float) -> None:
         """An answer counts as slower than its session's best only as far as the other sessions are slow too."""
         session.last_response_time_s, now_s = response_time_s, self._loop.time()
-        self._measure_host_delay(now_s, 2 * REPORT_INTERVAL_S)
+        self.host_delay_s = self.measure_host_delay(2 * REPORT_INTERVAL_S)
         session.min_response_time_s = min(session.min_response_time_s, response_time_s)
         times_s = (max(each.last_response_time_s, each.get_waiting_time_s(now_s)) for each in self.get_sessions())
         sample_s = min(max(min(times_s), session.min_response_time_s), MAX_RESPONSE_TIME_S)
@@ -372,7 +369,7 @@ class SessionPool:
 
     def _check_response(self, session: Session, due_time_s: float) -> None:
         now_s = self._loop.time()
-        self._measure_host_delay(now_s, RESPONSE_CHECK_INTERVAL_S)
+        self.host_delay_s = self.measure_host_delay(RESPONSE_CHECK_INTERVAL_S)
         is_short = session in self._tunnels or self._has_short_timeouts(self._sessions.index(session))
         timeout_s = self._extend_timeout(SHORT_RESPONSE_TIMEOUT_S) if is_short else LONG_TIMEOUT_S
         lateness_s = max(0.0, now_s - due_time_s)
@@ -391,11 +388,7 @@ class SessionPool:
                 session.connection.close()
 
     def _extend_timeout(self, timeout_s: float) -> float:
-        return min(timeout_s + RESPONSE_TIME_MULTIPLE * self._response_time_s + 2 * self._host.delay_s, LONG_TIMEOUT_S)
-
-    def _measure_host_delay(self, now_s: float, max_age_s: float) -> None:
-        if now_s > self._host.sample_time_s + max_age_s:
-            self._host.record_times(now_s, *read_scheduler_times()[:2])
+        return min(timeout_s + RESPONSE_TIME_MULTIPLE * self._response_time_s + 2 * self.host_delay_s, LONG_TIMEOUT_S)
 
     def _is_responsive(self, session: Session | None) -> bool:
         timeout_s = self._extend_timeout(SHORT_RESPONSE_TIMEOUT_S) / 2

@@ -34,6 +34,7 @@ from relaytree.node.io.connections import (
     restore_pacing,
 )
 from relaytree.node.io.poller import Poller
+from relaytree.node.timing import MAX_SUSPICION_EXTENSION_S
 from relaytree.runtime.acceptor import accept_within_budget
 from relaytree.runtime.config import ProcessOptions
 from relaytree.runtime.input_limits import CONNECTION_DURATION_S, CpuBudget
@@ -109,6 +110,13 @@ class NetworkNode(ForwardingCore):
     def refuse_retry(self, channel: int) -> Refusal | None:
         self._poller.measure_load(time.monotonic())
         return super().refuse_retry(channel)
+
+    def measure_host_delay(self, max_age_s: float) -> float:
+        """Implements `sessions.MeasureHostDelay`."""
+        cpu, now_s = self.state.overload.cpu, time.monotonic()
+        if now_s > cpu.sample_time_s + max_age_s:
+            self._poller.measure_load(now_s)
+        return min(cpu.host_delay_s, MAX_SUSPICION_EXTENSION_S)
 
     def record_deferrable_work(self, duration_s: float) -> None:
         self._poller.deferrable_cpu_time_s += duration_s

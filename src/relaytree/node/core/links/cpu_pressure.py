@@ -41,7 +41,7 @@ class CpuTimes(NamedTuple):
 class CpuPressure:
     def __init__(self, name: str) -> None:
         self._name = name
-        self._sample_time_s = self._busy_end_s = -math.inf
+        self.sample_time_s = self._busy_end_s = -math.inf
         self._times = CpuTimes(0.0, 0.0, 0)
         self._wait_sum_s = self._slice_sum = 0.0  # Decaying sums.
         self.wait_s = self._lasting_wait_s = 0.0  # The mean of the latest sample, and the moving average.
@@ -57,8 +57,12 @@ class CpuPressure:
 
     @property
     def host_delay_s(self) -> float:
-        """Up to this delay, a late message or a stall says nothing about a link or a parent."""
-        return _LONGEST_WAIT_FACTOR * self.wait_s if self.is_host_contended else 0.0
+        """Up to this delay, a late message or a stall says nothing about a link, a parent or a frontend.
+
+        The process probably shares its CPUs with its peers, and suspicions and probes would keep the host saturated.
+        """
+        wait_s = max(self.wait_s, self._lasting_wait_s)
+        return _LONGEST_WAIT_FACTOR * wait_s if wait_s > _CONTENDED_WAIT_S else 0.0
 
     @property
     def round_trip_delay_s(self) -> float:
@@ -78,7 +82,7 @@ class CpuPressure:
 
     def record_sample(self, times: CpuTimes, measure_delay_share: Callable[[], float], now_s: float) -> None:
         """Call this at intervals of `SAMPLE_INTERVAL_S`, or of more while the process is idle."""
-        interval_s, self._sample_time_s, self._saturation = now_s - self._sample_time_s, now_s, None
+        interval_s, self.sample_time_s, self._saturation = now_s - self.sample_time_s, now_s, None
         previous, self._times = self._times, times
         if interval_s == math.inf:  # The waits of the process's start say nothing about the present.
             return

@@ -242,7 +242,12 @@ def find_substitute_relays(node: NodeState, channel: Channel) -> list[int]:
 
 
 def is_epoch_overdue(node: NodeState, channel: Channel) -> bool:
-    """Return whether a stream here or below is about to end, and no recent epoch has given free rate a purpose."""
+    """Return whether a stream here or below is about to end, and no recent epoch has given free rate a purpose.
+
+    On a saturated host, the search of all links that follows would delay more streams than it saves.
+    """
+    if node.overload.cpu.is_host_saturated(node.clock()):
+        return False
     start_time_s = _get_repair_deadline_s(channel) - PATH_SEARCH_DURATION_S
     return node.clock() > max(start_time_s, node.epoch_time_s + SUSPICION_TIMEOUT_S)
 
