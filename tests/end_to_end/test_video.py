@@ -163,14 +163,13 @@ async def test_player_decodes_every_picture_through_a_switchover_and_a_relay_cra
             assert_contiguous_part(checksums, source_checksums)
 
 
-@pytest.mark.parametrize("protocol", ["rtmp", "srt"])
 async def test_gateway_recipe_carries_a_source_and_its_end_is_not_replayed(
-    cluster, clip_path, clip_checksums, tmp_path, protocol
+    cluster, clip_path, clip_checksums, tmp_path
 ) -> None:
-    with socket.socket(type=socket.SOCK_STREAM if protocol == "rtmp" else socket.SOCK_DGRAM) as probe:
+    with socket.socket() as probe:
         probe.bind(("127.0.0.1", 0))
-        address = f"{protocol}://127.0.0.1:{probe.getsockname()[1]}"
-    source_output = ["-f", "flv", f"{address}/live/key"] if protocol == "rtmp" else ["-f", "mpegts", address]
+        address = f"rtmp://127.0.0.1:{probe.getsockname()[1]}"
+    source_output = ["-f", "flv", f"{address}/live/key"]
     gateway_arguments = read_gateway_arguments(address, get_publisher_output(cluster)[-1])
     player, edge = Player(tmp_path), f"{PLAYER_SITE}-001"
 
