@@ -1,11 +1,12 @@
 """The CPU time of an edge with low-latency HLS viewers over HTTPS, and of nginx with static files of the same sizes.
 
-python -m benchmarks.hls.capacity --cpus 0-3 --load-cpus 4-31 --viewers 2100 --channels 400
+python -m benchmarks.hls.capacity --cpus 0-3 --load-cpus 4-31 --viewers 2100 --channels 400 --children 40
 python -m benchmarks.hls.capacity --cpus 0-1 --load-cpus 4-7 --viewers 600 --channels 1 --nginx
 """
 
 import argparse
 import asyncio
+import itertools
 import math
 import re
 import ssl
@@ -24,7 +25,8 @@ from benchmarks.edge.servers import CHANNEL, Relaytree
 from relaytree.runtime.config import IDENTITY_FILE
 from tests.support.hls import sources
 
-PART_DURATION_S, RAMP_S, WARM_UP_S, DURATION_S = 0.4, 15, 25, 10
+PART_DURATION_S, RAMP_S, WARM_UP_S, DURATION_S = 0.2, 15, 25, 10
+CHILD_CHANNEL_COUNT = 40
 _VIDEO_OPTIONS = "-c:v libx264 -preset ultrafast -g 60 -b:v 3750k -maxrate 3750k -bufsize 1000k -c:a aac -b:a 96k"
 _HINT = re.compile(rb'HINT:TYPE=PART,URI="(\d+)\.(\d+)\.ts"')
 
@@ -161,14 +163,25 @@ async def run_benchmark(options: argparse.Namespace) -> None:
     async with open_harness(options.load_cpus) as harness:
         clip_path = harness.deployment.directory / "clip.ts"
         sources.encode_clip(clip_path, clip_duration_s := 55, _VIDEO_OPTIONS, "960x540", CHANNEL.fps)
-        await harness.create_cluster(options.channels)
+        await harness.create_cluster(options.channels, options.children)
         process = await harness.start_cluster(options.cpus)
+        relayed = await harness.create_audience(2) if options.children else None
         for origin, channels in harness.origins.items():
             server = harness.get_server(origin, harness.deployment.tokens.publish)
             harness.start_process(publish_clip, server, channels, clip_path)
         await asyncio.sleep(8)
         channels, process_count = draw_channels(options.viewers, options.channels), len(options.load_cpus)
+        if relayed is not None:
+            channel_cycle = itertools.cycle(range(options.channels // 2, options.channels))
+            servers = [
+                server for server in map(harness.get_server, harness.children) for _ in range(CHILD_CHANNEL_COUNT)
+            ]
+            requests = [server.create_request(next(channel_cycle)) for server in servers]
+            relayed.start_viewers(requests, RAMP_S / 2, WARM_UP_S + 3, DURATION_S, should_retry=True)
         print("relaytree:", await measure_server(harness.get_server("edge"), process, channels, process_count))
+        if relayed is not None:
+            await relayed.collect_outcomes()
+            print(f"relay duty: {relayed.count_served()} of {len(requests)} streams at full rate")
         print("errors:", await harness.describe_errors("edge"))
         if options.nginx:
             part_size_bytes = round(clip_path.stat().st_size * PART_DURATION_S / clip_duration_s)
@@ -182,5 +195,8 @@ if __name__ == "__main__":
     parser.add_argument("--load-cpus", type=parse_cpus, required=True, help="of all other processes")
     parser.add_argument("--viewers", type=int, default=600)
     parser.add_argument("--channels", type=int, default=1)
+    parser.add_argument(
+        "--children", type=int, default=0, help=f"edges to which it relays {CHILD_CHANNEL_COUNT} channels"
+    )
     parser.add_argument("--nginx", action="store_true", help="also measure nginx")
     asyncio.run(run_benchmark(parser.parse_args()))

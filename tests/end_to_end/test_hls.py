@@ -113,9 +113,15 @@ async def apply_event(cluster, publish, clip_path: Path, encoder, event: str) ->
 
 
 @pytest.mark.parametrize("uses_hls_js", [True, False])
-@pytest.mark.parametrize("event", ["gap", "encoder restart", "origin failover", "origin restart"])
+@pytest.mark.parametrize(
+    ("event", "container"),
+    [
+        *((event, "mpegts") for event in ("gap", "encoder restart", "origin failover", "origin restart")),
+        ("encoder restart", "fmp4"),
+    ],
+)
 async def test_browser_starts_at_a_cold_edge_and_plays_through(
-    cluster, browser, publish, clip_paths, uses_hls_js, event
+    cluster, browser, publish, clip_paths, uses_hls_js, event, container
 ):
     encoder = await publish(clip_paths["high"])
     await wait_for_history(cluster, duration_s=2)
@@ -123,7 +129,9 @@ async def test_browser_starts_at_a_cold_edge_and_plays_through(
         await publish(clip_paths["high"], origin="origin-2")
     await wait_for_history(cluster)
     async with serve_player(browser) as player:
-        await player.start(sources.get_index_url(cluster, EDGE, "news", "watch"), uses_hls_js)
+        await player.start(
+            sources.get_index_url(cluster, EDGE, "news", "watch") + f"&container={container}", uses_hls_js
+        )
         await wait_for_pictures(player, 0)
         await apply_event(cluster, publish, clip_paths["high"], encoder, event)
         # Its buffer is then used up.
@@ -168,9 +176,45 @@ async def test_hls_js_switches_renditions(cluster, browser, publish, clip_paths)
     assert widths[-2:] == [160, 320], playback.errors
 
 
-@pytest.mark.parametrize("event", ["gap", "encoder restart", "origin failover"])
+async def test_chromium_switches_from_the_lowest_rendition_to_a_higher_one(cluster, browser, publish, clip_paths):
+    for name, clip_path in clip_paths.items():
+        await publish(clip_path, f"sport-{name}")
+    await wait_for_history(cluster, "sport-low")
+    async with serve_player(browser) as player:
+        await player.start(sources.get_index_url(cluster, EDGE, "sport", "watch"), uses_hls_js=False)
+
+        async def read_if_switched() -> Playback | None:
+            playback = await wait_for_pictures(player, (await player.read_playback()).time_s, duration_s=1)
+            return playback if playback.pictures[-1].width == 320 else None
+
+        playback = await wait_until(read_if_switched, RECOVERY_TIMEOUT_S)
+        await wait_for_pictures(player, playback.time_s)
+        widths = await player.run_script("return playback.widths")
+    assert widths[0] == 160
+
+
+async def test_ffmpeg_decodes_aligned_renditions_of_one_session(cluster, start_ffmpeg, publish, clip_paths, tmp_path):
+    """ffmpeg has no adaptive switching. Its user selects renditions with -map."""
+    for name, clip_path in clip_paths.items():
+        await publish(clip_path, f"sport-{name}")
+    await wait_for_history(cluster, "sport-low")
+    url, path = sources.get_index_url(cluster, EDGE, "sport", "watch"), tmp_path / "player.crc"
+    await start_ffmpeg("-i", url, "-map", "0:v:1", *CHECKSUM_OUTPUT, path)
+
+    def count_common_times() -> int:
+        rows = [line.split(",") for line in path.read_text().split("\n")[:-1] if not line.startswith("#")]
+        low_times, high_times = ({row[2] for row in rows if int(row[4]) == size} for size in (21_600, 86_400))
+        return len(low_times & high_times)
+
+    await wait_until(lambda: path.exists() and count_common_times() > 8 * FPS, RECOVERY_TIMEOUT_S)
+
+
+@pytest.mark.parametrize(
+    ("event", "container"),
+    [("gap", "mpegts"), ("encoder restart", "mpegts"), ("origin failover", "mpegts"), ("encoder restart", "fmp4")],
+)
 async def test_ffmpeg_decodes_the_publishers_pictures_through(
-    cluster, start_ffmpeg, publish, clip_paths, tmp_path, event
+    cluster, start_ffmpeg, publish, clip_paths, tmp_path, event, container
 ):
     clip_path, checksum_path = clip_paths["high"], tmp_path / "player.crc"
     output = subprocess.run(
@@ -182,7 +226,8 @@ async def test_ffmpeg_decodes_the_publishers_pictures_through(
     if event == "origin failover":
         await publish(clip_path, origin="origin-2")
     await wait_for_history(cluster)
-    await start_ffmpeg("-i", sources.get_index_url(cluster, EDGE, "news", "watch"), *CHECKSUM_OUTPUT, checksum_path)
+    url = sources.get_index_url(cluster, EDGE, "news", "watch") + f"&container={container}"
+    await start_ffmpeg("-i", url, *CHECKSUM_OUTPUT, checksum_path)
 
     def list_pictures() -> list[int]:
         return [picture_indexes[checksum] for checksum in read_checksums(checksum_path.read_text())]

@@ -195,7 +195,14 @@ def test_lost_frames_become_gaps_without_changing_the_numbers(tmp_path, clip_pat
     segments = [segment for _, text in damaged.playlists for segment in parse_playlist(text).segments]
     assert any(part.gap == "YES" for segment in segments for part in segment.parts)
     assert not any("GAP" in text for _, text in whole.playlists)
-    assert list(damaged.media)[-10:] == list(whole.media)[-10:]
+    # The recordings can end between the arrivals of one part at the two edges.
+    names = [name for name in whole.media if name != list(whole.media)[-1] or name in damaged.media]
+    assert list(damaged.media)[-20:] == names[-20:]
+    assert (
+        damaged.playlists[-1][0]
+        - next(time_s for time_s, text in whole.playlists if text.endswith(damaged.playlists[-1][1][-40:]))
+        < 0.1
+    )
     # A segment continues only up to its first loss, because later pictures could not be decoded.
     for name in damaged.media:
         segment_index, part_index, _ = name.split(".")
@@ -226,6 +233,55 @@ def test_session_continues_at_the_second_edge_without_a_missing_part(tmp_path, c
     assert not second.errors and second.playlists[0][0] < crash_time_s + 1
     stream = b"".join(frame.payload for frame in sources.split_clip(clip_path))
     assert b"".join((first.media | second.media).values()) in stream
+
+
+async def resume_like_hls_js(session, clip_path):
+    session.publish(clip_path)
+    await asyncio.sleep(WARM_UP_S)
+    index_url = sources.get_index_url(session.cluster, "edge-1", "news")
+    async with aiohttp.ClientSession(headers={"Origin": "null"}) as http:
+        first_url, second_url = await open_session(http, index_url)
+    await asyncio.sleep(1)
+    first_text = (await fetch(session.http, first_url))[1].decode()
+    await session.injector.apply_fault("kill", "node:edge-1")
+    crash_time_s, (report,) = time.monotonic(), parse_playlist(first_text).rendition_reports
+    assert second_url.startswith(report.uri)
+    _, second_text = await fetch(session.http, f"{second_url}&_HLS_msn={report.last_msn}&_HLS_part={report.last_part}")
+    duration_s = time.monotonic() - crash_time_s
+    return duration_s, first_text, second_text.decode(), (await fetch(session.http, second_url))[1].decode()
+
+
+def test_second_edge_offers_a_script_only_the_parts_after_those_of_the_first(tmp_path, clip_path):
+    duration_s, *texts = simulate(tmp_path, 15, resume_like_hls_js, clip_path)
+    first, resumed, later = (
+        [part for segment in check_playlist(text).segments for part in segment.parts] for text in texts
+    )
+    assert duration_s < 1 + 2 * 0.21  # A freeze under 1 s, for a player that has two parts left.
+    assert parse_playlist(texts[0]).part_inf.part_target == 0.21
+    count = [part.uri for part in resumed].index(first[-1].uri) + 1
+    assert [part.gap for part in resumed] == ["YES"] * count + [None] * (len(resumed) - count)
+    assert not resumed[count].independent and not any(part.gap for part in later)
+
+
+async def watch_hevc(session, clip_path):
+    session.publish(clip_path)
+    await asyncio.sleep(WARM_UP_S)
+    recordings = []
+    for edge in sources.EDGES[:2]:
+        recordings.append(session.follow((await session.open_session(edge))[0]))
+        await asyncio.sleep(2.5)
+    index_url = sources.get_index_url(session.cluster, "edge-1", "news")
+    return recordings, [await fetch(session.http, f"{index_url}&container={name}") for name in ("mpegts", "avi")]
+
+
+def test_hevc_is_served_as_fmp4_with_the_same_bytes_at_cold_edges(tmp_path):
+    clip_path = sources.encode_clip(tmp_path / "clip.ts", 20, sources.HEVC_OPTIONS)
+    (first, second), ((_, text), (status, _)) = simulate(tmp_path, 16, watch_hevc, clip_path)
+    check_recordings(first, second)
+    assert not first.errors and not second.errors
+    common_names = first.media.keys() & second.media.keys()
+    assert {name.rpartition(".")[2] for name in common_names} == {"mp4", "m4s"} and len(common_names) > 20
+    assert b"/media.m3u8" in text and status == 400
 
 
 async def stop_polling(session, clip_path):
@@ -284,7 +340,7 @@ def test_session_is_one_viewer_of_one_channel(tmp_path, clip_path):
         "unknown": 404,
         "full edge": 503,
     }
-    media_s = 0.4 * sum(len(recording.media) for recording in recordings)
+    media_s = 0.2 * sum(len(recording.media) for recording in recordings)
     assert 30 < media_s < 3 * 30
     assert {status for recording in recordings for _, status in recording.errors} == {429}
 
@@ -364,5 +420,5 @@ def test_program_follows_a_rendition_to_its_backup_origin_and_stays_aligned(tmp_
     assert activities == [True, True]
     check_recordings(high)
     check_recordings(low)
-    names = list(high.media)[-16:-1]
+    names = list(high.media)[-31:-1]
     assert [high.media[name] for name in names] == [low.media.get(name) for name in names]

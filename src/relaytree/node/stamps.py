@@ -11,9 +11,11 @@ from relaytree.node.interface import RECORD_OFFSET, Buffer
 
 STAMPED_KIND = 0x80
 STAMPED_FLAG = STAMPED_KIND << 8  # In the `flags` of `DataPlane.publish_frame`.
-# A segment of 2 s has five parts at 25, 29.97, 30, 50, 59.94 and 60 frames/s.
-PART_TARGET_US = 410_000
+# A segment of 2 s has ten short parts, or five long ones, at 25, 29.97, 30, 50, 59.94 and 60 frames/s.
+# Radio and slow video need the long ones: ffmpeg puts up to 0.35 s of audio into one PES packet.
+SHORT_PART_TARGET_US, LONG_PART_TARGET_US = 210_000, 410_000
 MIN_SEGMENT_COUNT = 3  # Chromium's player rejects a shorter live playlist.
+KEYFRAME_START_BYTES = 10 * 188  # Its tables and parameter sets, which a playlist needs before the media.
 PAYLOAD_OFFSET = RECORD_OFFSET + RECORD_HEADER.size
 _SIZE_BYTES = 2
 
@@ -36,6 +38,7 @@ class Stamp(msgspec.Struct, frozen=True, array_like=True, omit_defaults=True):
     time_us: int  # A Unix time that advances with the media, within one `discontinuity_index`.
     # The remaining fields are set only in the first part of a segment.
     target_duration_s: int = 0
+    part_target_us: int = 0
     is_discontinuity: bool = False  # It is the channel's first segment with its `discontinuity_index`.
     renditions: tuple[Rendition, ...] = ()  # Of the channel's program, with the channel itself.
 

@@ -22,7 +22,6 @@ class Picture(NamedTuple):
     time_s: float  # Since the start of the player.
     media_time_s: float
     width: int
-    latency_s: float | None  # From the playlist's date. Only hls.js tells.
 
 
 class Playback(NamedTuple):

@@ -37,14 +37,17 @@ def list_segment_numbers(playlist: m3u8.M3U8) -> dict[int, int]:
 
 def check_playlist(text: str) -> m3u8.M3U8:
     playlist = parse_playlist(text)
+    extension = "m4s" if playlist.segment_map else "ts"
     assert playlist.segments and not playlist.is_endlist, text
     for index, segment in enumerate(playlist.segments, playlist.media_sequence):
         for part_index, part in enumerate(segment.parts):
-            assert part.uri == f"{index}.{part_index}.ts" and 0 < part.duration <= playlist.part_inf.part_target, text
+            assert (
+                part.uri == f"{index}.{part_index}.{extension}" and 0 < part.duration <= playlist.part_inf.part_target
+            ), text
         if segment.uri is None:
             assert segment is playlist.segments[-1] and segment.parts, text
         else:
-            assert segment.uri == f"{index}.ts" and segment.duration < playlist.target_duration + 0.5, text
+            assert segment.uri == f"{index}.{extension}" and segment.duration < playlist.target_duration + 0.5, text
     if playlist.server_control is not None:
         assert playlist.server_control.part_hold_back >= 3 * playlist.part_inf.part_target, text
     return playlist
@@ -67,8 +70,13 @@ def check_recordings(*recordings: Recording) -> dict[int, int]:
                     attributes = entry.duration, getattr(entry, "gap", None)
                     assert entries.setdefault(entry.uri, attributes) == attributes, entry.uri
         for name, data in recording.media.items():
-            assert len(data) % 188 == 0 and set(data[::188]) == {0x47}, name
-            if name.count(".") == 2:  # A segment is shorter at an edge that lacks some of its frames.
+            if name.endswith(".ts"):
+                assert len(data) % 188 == 0 and set(data[::188]) == {0x47}, name
+            else:
+                assert data[4:8] == (b"ftyp" if name.endswith(".mp4") else b"moof"), name
+            if name.count(".") == 2 or name.endswith(
+                ".mp4"
+            ):  # A segment is shorter at an edge that lacks some of its frames.
                 assert media.setdefault(name, data) == data, name
     assert [numbers[index] for index in sorted(numbers)] == sorted(numbers.values())
     return numbers
@@ -102,7 +110,7 @@ async def follow_playlist(url: str, recording: Recording, is_low_latency: bool =
             return None
 
         while True:
-            if (body := await fetch_body("media.m3u8" + query)) is None:
+            if (body := await fetch_body(URL(url).name + query)) is None:
                 await asyncio.sleep(0.25)
                 continue
             recording.playlists.append((time.monotonic(), body.decode()))
@@ -111,7 +119,7 @@ async def follow_playlist(url: str, recording: Recording, is_low_latency: bool =
                 names = [part.uri for segment in playlist.segments for part in segment.parts if not part.gap]
             else:
                 names = [segment.uri for segment in playlist.segments if segment.uri and not segment.gap_tag]
-            for name in names:
+            for name in [*(section.uri for section in playlist.segment_map), *names]:
                 if name not in recording.media and (data := await fetch_body(name)) is not None:
                     recording.media[name] = data
             if is_low_latency and playlist.preload_hint is not None:

@@ -2,16 +2,16 @@
 function startPlayer(url, usesHlsJs) {
   const video = document.body.appendChild(document.createElement("video"));
   const startMs = performance.now();
-  // A picture has its time in seconds since the start, its media time, its width, and its latency in seconds.
-  const playback = (window.playback = { pictures: [], errors: [], fatalErrors: [], video });
+  // A picture has its time in seconds since the start, its media time and its width.
+  const playback = (window.playback = { pictures: [], errors: [], fatalErrors: [], widths: [], video });
   const getTimeS = () => (performance.now() - startMs) / 1000;
   const recordPicture = (_, { mediaTime, width }) => {
-    const date = playback.hls?.playingDate;
-    playback.pictures.push([getTimeS(), mediaTime, width, date ? (Date.now() - date) / 1000 : null]);
+    playback.pictures.push([getTimeS(), mediaTime, width]);
     video.requestVideoFrameCallback(recordPicture);
   };
   playback.getTimeS = getTimeS;
   video.requestVideoFrameCallback(recordPicture);
+  video.onloadedmetadata = video.onresize = () => playback.widths.push(video.videoWidth);
   video.muted = true;
   video.onerror = () => playback.fatalErrors.push(video.error.message);
   if (usesHlsJs) {

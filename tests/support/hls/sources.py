@@ -17,6 +17,9 @@ FFMPEG = ("ffmpeg", "-nostdin", "-loglevel", "error")
 FPS = 25
 EDGES = ("edge-1", "edge-2", "edge-3")
 VIDEO_OPTIONS = "-c:v libx264 -preset veryfast -g 50 -sc_threshold 0 -b:v 300k -c:a aac -b:a 48k"
+HEVC_OPTIONS = (
+    "-c:v libx265 -preset ultrafast -x265-params keyint=50:scenecut=0:log-level=none -b:v 300k -c:a aac -b:a 48k"
+)
 
 
 def create_scenario(viewer_egress_mbps=None, bitrate_kbps=450, fps=FPS) -> Scenario:
@@ -65,8 +68,8 @@ def get_publisher_url(cluster, origin: str, channel: str) -> str:
     return f"{cluster.urls[origin]}/v1/channels/{quote(channel)}/stream.ts?token={cluster.tokens['publish']}"
 
 
-async def publish_clip(url: str, path: Path) -> None:
-    """Send the clip in real time. Unlike ffmpeg, this works on virtual time too."""
+async def publish_clip(url: str, path: Path, send_times_s: list[float] | None = None) -> None:
+    """Send the clip in real time, and append each picture's Unix time. Unlike ffmpeg, it works on virtual time."""
 
     async def generate_chunks():
         start_time_s = None
@@ -74,6 +77,8 @@ async def publish_clip(url: str, path: Path) -> None:
             if frame.decoding_time_s is not None:
                 start_time_s = start_time_s or time.monotonic() - frame.decoding_time_s
                 await asyncio.sleep(start_time_s + frame.decoding_time_s - time.monotonic())
+                if send_times_s is not None:
+                    send_times_s.append(time.time())
             yield frame.payload
 
     async with aiohttp.request("PUT", url, data=generate_chunks(), timeout=aiohttp.ClientTimeout()) as response:

@@ -14,13 +14,13 @@ from typing import NamedTuple
 
 from relaytree.model.node_plan import NodePlan
 from relaytree.node.ingest.media_description import MediaDescription, describe_keyframe
-from relaytree.node.stamps import PART_TARGET_US, Rendition, Stamp, encode_stamp
+from relaytree.node.stamps import LONG_PART_TARGET_US, SHORT_PART_TARGET_US, Rendition, Stamp, encode_stamp
 
 # Counting half seconds from 2023 keeps the numbers below 2^31 until 2057. Some players hold them in 32 bits.
 _COUNTER_START_US, _COUNTER_INTERVAL_US = 1_672_531_200_000_000, 500_000
 _MIN_TARGET_DURATION_S, _MAX_TARGET_DURATION_S = 2, 6
 _MAX_EXCESS_S = 0.49  # A duration, rounded to an integer, must not exceed the target duration.
-_PART_TARGET_S = PART_TARGET_US / 1e6
+_MIN_SHORT_PART_FPS = 14
 _TIMESTAMP_PERIOD_S = 2**33 / 90_000
 _MIN_JUMP_S = 1.0  # A longer step between two timestamps is a discontinuity, unless pictures are that rare.
 _MAX_FIRST_STEP_S = 12.0
@@ -87,7 +87,7 @@ class SegmentNumbering:
         self._program = Program()
         self._timeline: _Timeline | None = None
         self._publisher: object = None
-        self._segment_index = self._part_index = self._target_duration_s = 0
+        self._segment_index = self._part_index = self._target_duration_s = self._part_target_us = 0
         self._timestamp_s = self._step_s = self._max_step_s = 0.0
         self._position_s = self._segment_position_s = self._part_position_s = self._keyframe_position_s = 0.0
         self._due_position_s = 0.0  # No picture before it ends a part, unless it is a keyframe.
@@ -131,7 +131,7 @@ class SegmentNumbering:
                 (total_bytes - self._segment_start_bytes, self._position_s - self._segment_position_s)
             )
             return self._start_segment(is_keyframe, False, time_us, total_bytes)
-        if self._position_s + step_s <= self._part_position_s + _PART_TARGET_S:
+        if self._position_s + step_s <= self._part_position_s + self._part_target_us / 1e6:
             return b""
         self._part_index += 1
         return encode_stamp(Stamp(*self._start_part()))
@@ -150,6 +150,8 @@ class SegmentNumbering:
         if previous is None or timeline is None:
             declared_s = round(definition.keyframe_interval_s)
             self._target_duration_s = min(max(declared_s, _MIN_TARGET_DURATION_S), _MAX_TARGET_DURATION_S)
+        is_motion_video = self._description.width and definition.fps >= _MIN_SHORT_PART_FPS
+        self._part_target_us = SHORT_PART_TARGET_US if is_motion_video else LONG_PART_TARGET_US
         if timeline is not None and self._can_join(timeline, time_us):
             self._position_s = timeline.find_position_s(self._timestamp_s)
             timeline.extend_boundaries(self._position_s, is_keyframe, self._target_duration_s)
@@ -232,7 +234,7 @@ class SegmentNumbering:
         self._is_independent, self._segment_start_bytes = is_keyframe, total_bytes
         program.last_segment_index = max(program.last_segment_index, index)
         program.renditions[self._channel] = Rendition(self._channel, *self._description, *self._find_rates()), time_us
-        details = self._target_duration_s, is_discontinuity, program.list_renditions(time_us)
+        details = self._target_duration_s, self._part_target_us, is_discontinuity, program.list_renditions(time_us)
         return encode_stamp(Stamp(*self._start_part(), *details))
 
     def _start_part(self) -> tuple[int, int, int, int]:
@@ -240,7 +242,7 @@ class SegmentNumbering:
         assert self._timeline is not None
         self._part_position_s = self._position_s
         segment_end_s = self._segment_position_s + self._target_duration_s
-        self._due_position_s = min(self._position_s + _PART_TARGET_S, segment_end_s)
+        self._due_position_s = min(self._position_s + self._part_target_us / 1e6, segment_end_s)
         return self._segment_index, self._part_index, self._timeline.discontinuity_index, self._compute_time_us(0)
 
     def _compute_time_us(self, step_count: int) -> int:

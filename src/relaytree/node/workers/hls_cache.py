@@ -19,7 +19,9 @@ from relaytree.node.workers.messages import READ_WINDOW_BYTES
 
 REQUEST_PREFIXES = (b"GET /v1/hls/", b"HEAD /v1/hls/")
 # The groups are the method, SESSION/CHANNEL, CHANNEL, the resource, and the minor version. Only a playlist has a query.
-_REQUEST_LINE = re.compile(rb"(GET|HEAD) /v1/hls/([\w-]+/([^/? ]+))/([\d.]+ts|[^/ ]+)(?:\?\S*)? HTTP/1\.([01])\r\n")
+_REQUEST_LINE = re.compile(
+    rb"(GET|HEAD) /v1/hls/([\w-]+/([^/? ]+))/([\d.]+(?:ts|m4s)|[^/ ]+)(?:\?\S*)? HTTP/1\.([01])\r\n"
+)
 _END_OF_HEADERS = b"\r\n\r\n"
 _CACHE_DURATION_S = 0.5  # Low-latency players fetch a part within a round trip of each other.
 _IDLE_TIMEOUT_S = 120.0

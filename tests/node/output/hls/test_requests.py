@@ -23,7 +23,7 @@ from tests.support.waiting import wait_until
 
 pytestmark = pytest.mark.skipif(shutil.which("ffmpeg") is None, reason="ffmpeg is not installed")
 
-PART_FRAME_COUNT = 10
+PART_FRAME_COUNT = 5
 
 
 @pytest.fixture(scope="module")
@@ -76,7 +76,7 @@ async def serve_edge(payloads, worker_count=0, certificate=None, client_context=
             index_url = f"{node.url}/v1/channels/channel-1/index.m3u8?token=view-token"
             opening = asyncio.create_task(open_session(http, index_url))
             await wait_until(lambda: node.data_plane.history_requests, 30)
-            edge.publish_frames(16 * PART_FRAME_COUNT + 4)
+            edge.publish_frames(31 * PART_FRAME_COUNT + 3)
             (edge.url,) = await opening
 
             async def has_all_parts() -> bool:
@@ -104,9 +104,9 @@ async def test_blocked_requests_get_the_next_part(payloads, tmp_path, monkeypatc
         edge.publish_frames(PART_FRAME_COUNT)
         (status, text), *parts = await asyncio.gather(*requests)
         assert status == 200 and check_playlist(text.decode()).segments[-1].parts[-1].uri == hint
-        assert parts == [(200, b"".join(payloads[16 * PART_FRAME_COUNT : 17 * PART_FRAME_COUNT]))] * 12
+        assert parts == [(200, b"".join(payloads[31 * PART_FRAME_COUNT : 32 * PART_FRAME_COUNT]))] * 12
         segment_name = check_playlist(text.decode()).segments[0].uri
-        assert await edge.fetch(segment_name) == (200, b"".join(payloads[: 5 * PART_FRAME_COUNT]))
+        assert await edge.fetch(segment_name) == (200, b"".join(payloads[: 10 * PART_FRAME_COUNT]))
         assert len(edge.node.pool.processes) == worker_count
         assert edge.node.data_plane.viewer_count == 1
 

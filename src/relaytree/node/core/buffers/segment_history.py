@@ -8,13 +8,12 @@ from dataclasses import dataclass, field
 from relaytree.model.records import KEYFRAME_FLAG
 from relaytree.node.core.wire import FRAME_HEADER, FRAME_HEADER_SIZE, split_frames
 from relaytree.node.interface import RECORD_OFFSET, Buffer
-from relaytree.node.stamps import MIN_SEGMENT_COUNT, split_frame
+from relaytree.node.stamps import KEYFRAME_START_BYTES, MIN_SEGMENT_COUNT, split_frame
 
 # An edge starts at the latest keyframe, which may precede the open segment.
 _RETAINED_SEGMENT_COUNT = MIN_SEGMENT_COUNT + 2
 _MAX_SEGMENT_COUNT = _RETAINED_SEGMENT_COUNT + 6  # Back to a keyframe, if those are rare.
 MAX_HISTORY_BYTES = 64 << 20
-_MAX_TABLE_BYTES = 10 * 188
 _SECTION_HEADER = struct.Struct("!II")  # The size of its frames, and `HistoryOutline.reduced_count`.
 
 
@@ -95,7 +94,7 @@ def _remove_media(frame: Buffer) -> bytes:
     """Keep the headers and the stamp, and the tables with which a stamped frame may begin."""
     view = memoryview(frame)
     payload, stamp = split_frame(view)
-    content = b"".join((payload[:_MAX_TABLE_BYTES], view[FRAME_HEADER_SIZE + len(payload) :])) if stamp else b""
+    content = b"".join((payload[:KEYFRAME_START_BYTES], view[FRAME_HEADER_SIZE + len(payload) :])) if stamp else b""
     *fields, _, sequence, origin_time_us = FRAME_HEADER.unpack_from(view)
     return FRAME_HEADER.pack(*fields, len(content), sequence, origin_time_us) + content
 

@@ -1,5 +1,6 @@
 """One channel's HLS resources at an edge, from the output of its feed (sans-I/O)."""
 
+import itertools
 import re
 from collections.abc import Callable
 from typing import NamedTuple
@@ -11,43 +12,72 @@ from relaytree.model.refusal import Refusal
 from relaytree.node.core.streams.ordering import Gap
 from relaytree.node.core.wire import FRAME_ROUTING_HEADER
 from relaytree.node.interface import RECORD_OFFSET, Buffer, HistoryOutline
-from relaytree.node.output.hls.playlists import LOCAL_PLAYLIST_NAME, MEDIA_PLAYLIST_NAME, render_media_playlist
+from relaytree.node.output.hls import resumption
+from relaytree.node.output.hls.fmp4 import Fmp4Converter
+from relaytree.node.output.hls.playlists import PlaylistFormat, render_media_playlist
 from relaytree.node.output.hls.window import SegmentWindow, can_start_window
 from relaytree.node.stamps import MIN_SEGMENT_COUNT, PAYLOAD_OFFSET, Rendition, Stamp, split_frame
 from relaytree.runtime.http import HttpError, parse_integer
 
 WHOLE_SEGMENT = 1 << 32  # A part index above every real one.
 _MAX_SEGMENT_LEAD = 2  # A blocking reload may ask for this many segments beyond the last one.
-_MEDIA_NAME = re.compile(r"(\d{1,12})(?:\.(\d{1,4}))?\.ts", re.ASCII)
+_MEDIA_NAME = re.compile(r"(\d{1,12})(?:\.(\d{1,4}))?\.(ts|m4s)", re.ASCII)
+_INITIALIZATION_NAME = re.compile(r"\d{1,12}-\d{1,10}\.mp4", re.ASCII)
+_PLAYLIST_FORMATS = {
+    playlist_format.name: playlist_format
+    for playlist_format in itertools.starmap(PlaylistFormat, itertools.product((False, True), repeat=2))
+}
 
 
-class Request(NamedTuple):
-    is_playlist: bool
-    position: tuple[int, int] | None  # The segment index and the part index. None for a playlist that does not block.
-    is_local: bool = False  # For `LOCAL_PLAYLIST_NAME`.
+class PlaylistRequest(NamedTuple):
+    format: PlaylistFormat
+    position: tuple[int, int] | None  # The segment index and the part index for which it blocks.
+    other_edge: int | None  # The playlist reports its last part for that edge; see `resumption`.
+    is_resumption: bool = False  # The player has the parts before `position` from its other edge.
+
+
+class MediaRequest(NamedTuple):
+    segment_index: int
+    part_index: int
+    is_fmp4: bool
+
+
+class InitializationRequest(NamedTuple):
+    name: str
+
+
+Request = PlaylistRequest | MediaRequest | InitializationRequest
 
 
 class Content(NamedTuple):
     chunks: list[bytes]
-    duration_s: float  # Of the media.
+    duration_s: float = 0.0  # Of the media.
+    last_position: tuple[int, int] | None = None  # Of a playlist with parts.
 
 
 def parse_request(resource: str) -> Request:
     """`resource` is the last segment of a path, with the query of a playlist."""
     if match := _MEDIA_NAME.fullmatch(resource):
-        return Request(False, (int(match[1]), WHOLE_SEGMENT if match[2] is None else int(match[2])))
+        return MediaRequest(int(match[1]), WHOLE_SEGMENT if match[2] is None else int(match[2]), match[3] == "m4s")
     name, _, query = resource.partition("?")
-    if name == LOCAL_PLAYLIST_NAME:
-        return Request(True, None, is_local=True)
-    if name != MEDIA_PLAYLIST_NAME:
+    if (playlist_format := _PLAYLIST_FORMATS.get(name)) is None:
+        if _INITIALIZATION_NAME.fullmatch(name):
+            return InitializationRequest(name)
         raise HttpError(404, "not_found", f"{name[:40]!r} is no playlist, segment or part")
-    parameters = dict(parse_qsl(query))
-    if "_HLS_msn" not in parameters:
-        if "_HLS_part" in parameters:
+    parameters = {} if playlist_format.is_local else dict(parse_qsl(query))
+    other_edge, segment_index, part_index = (
+        parse_integer(key, parameters[key]) if key in parameters else None
+        for key in (resumption.OTHER_EDGE_PARAMETER, "_HLS_msn", "_HLS_part")
+    )
+    if segment_index is None:
+        if part_index is not None:
             raise InputError("_HLS_part is given without _HLS_msn")
-        return Request(True, None)
-    part_index = parse_integer("_HLS_part", parameters.get("_HLS_part", str(WHOLE_SEGMENT)))
-    return Request(True, (parse_integer("_HLS_msn", parameters["_HLS_msn"]), part_index))
+        return PlaylistRequest(playlist_format, None, other_edge)
+    if part_index is None:
+        return PlaylistRequest(playlist_format, (segment_index, WHOLE_SEGMENT), other_edge)
+    if other_edge is not None and (last_index := resumption.decode_part_index(part_index)) is not None:
+        return PlaylistRequest(playlist_format, (segment_index, last_index + 1), other_edge, is_resumption=True)
+    return PlaylistRequest(playlist_format, (segment_index, part_index), other_edge)
 
 
 class Packager:
@@ -76,7 +106,8 @@ class Packager:
         self._former_window: SegmentWindow | None = None
         self._last_frame: Buffer | None = None
         self._is_resuming = False  # The next frame may be a later keyframe, without a gap marker before it.
-        self._playlists: dict[bool, bytes] = {}  # Of `_window`, by `Request.is_local`.
+        self._playlists: dict[PlaylistFormat, bytes] = {}  # Of `_window`.
+        self._fmp4_converter = Fmp4Converter()
 
     @property
     def target_duration_s(self) -> int | None:
@@ -160,33 +191,51 @@ class Packager:
         """Return None if `request` must wait for later frames. Raise `HttpError` or `InputError` if none can help."""
         if self._early_frames is not None:
             return None
-        if not request.is_playlist:
-            assert request.position is not None
-            return self._find_media(*request.position)
-        window, former_window = self._window, self._former_window
-        if former_window is not None and (window is None or not window.count_complete_segments()):
-            last_position = former_window.position[0] - 1, len(former_window.segments[-1].parts) - 1
-            if request.position is None or request.position <= last_position:
-                return Content([render_media_playlist(former_window, (), request.is_local)], 0.0)
+        if isinstance(request, PlaylistRequest):
+            return self._find_playlist(request)
+        windows = [window for window in (self._window, self._former_window) if window is not None]
+        if isinstance(request, MediaRequest):
+            return self._find_media(windows, *request)
+        initialization = self._fmp4_converter.find_initialization(windows, request.name)
+        return None if initialization is None else Content([initialization])
+
+    def _find_playlist(self, request: PlaylistRequest) -> Content | None:
+        window, former_window, position = self._window, self._former_window, request.position
+        is_changing = former_window is not None and (window is None or not window.count_complete_segments())
+        if former_window is not None and is_changing and (position is None or position <= former_window.last_position):
+            return Content([render_media_playlist(former_window, (), request.format)])
         if window is None or not (window.segments[0].parts if window.has_parts else window.count_complete_segments()):
             return None
-        if request.position is not None and not _is_listed(window, *request.position):
+        if position is not None and not _is_listed(window, *position):
             return None
-        if request.is_local not in self._playlists:
-            playlist = render_media_playlist(window, self._list_other_renditions(), request.is_local)
-            self._playlists[request.is_local] = playlist
-        return Content([self._playlists[request.is_local]], 0.0)
+        if position is not None and request.is_resumption:
+            playlist = render_media_playlist(window, self._list_other_renditions(), request.format, position)
+        elif not (playlist := self._playlists.get(request.format, b"")):
+            playlist = render_media_playlist(window, self._list_other_renditions(), request.format)
+            self._playlists[request.format] = playlist
+        return Content([playlist], last_position=window.last_position if window.has_parts else None)
 
-    def _find_media(self, segment_index: int, part_index: int) -> Content | None:
-        for window in filter(None, (self._window, self._former_window)):
+    def _find_media(
+        self, windows: list[SegmentWindow], segment_index: int, part_index: int, is_fmp4: bool
+    ) -> Content | None:
+        for window in windows:
             open_index, open_part_index = window.position
             if (segment := window.get_segment(segment_index)) is None:
                 continue
             if segment.is_pending or (segment_index == open_index and part_index in (open_part_index, WHOLE_SEGMENT)):
                 return None
-            parts = segment.parts if part_index == WHOLE_SEGMENT else segment.parts[part_index : part_index + 1]
-            if chunks := [part.data for part in parts if part.data]:
-                return Content(chunks, sum(part.duration_us for part in parts if part.data) / 1e6)
+            chunks, duration_us = [], 0
+            for index, part in enumerate(segment.parts):
+                if part.data and part_index in (index, WHOLE_SEGMENT):
+                    chunk = (
+                        self._fmp4_converter.find_fragment(windows, window, segment, index) if is_fmp4 else part.data
+                    )
+                    if chunk is None:
+                        return None
+                    chunks.append(chunk)
+                    duration_us += part.duration_us
+            if chunks:
+                return Content(chunks, duration_us / 1e6)
         name = f"segment {segment_index}" if part_index == WHOLE_SEGMENT else f"part {segment_index}.{part_index}"
         raise HttpError(404, "not_found", f"{name} has expired, does not exist yet or is a gap")
 

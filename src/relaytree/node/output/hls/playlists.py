@@ -3,23 +3,28 @@
 import functools
 from collections.abc import Iterable, Sequence
 from datetime import UTC, datetime, timedelta
+from typing import NamedTuple
 from urllib.parse import quote
 
+from relaytree.node.output.hls.fmp4 import get_initialization_name
 from relaytree.node.output.hls.window import Segment, SegmentWindow
-from relaytree.node.stamps import PART_TARGET_US, Rendition
+from relaytree.node.stamps import Rendition
 
-MEDIA_PLAYLIST_NAME = "media.m3u8"
-# For a player that stays at one edge. It has no parts, and a discontinuity after each of that edge's gaps, because
-# Chromium's player fails at a longer hole than 2 s.
-LOCAL_PLAYLIST_NAME = "segments.m3u8"
 CONTENT_TYPE = "application/vnd.apple.mpegurl"
-_PART_TARGET_S = PART_TARGET_US / 1e6
-_LOW_LATENCY_HEADER = (
-    f"#EXT-X-SERVER-CONTROL:CAN-BLOCK-RELOAD=YES,PART-HOLD-BACK={3 * _PART_TARGET_S + 0.001:.3f}\n"
-    f"#EXT-X-PART-INF:PART-TARGET={_PART_TARGET_S:.3f}\n"
-)
+_HOLD_BACK_PART_COUNT = 3
 _PART_LISTING_TARGET_COUNT = 3  # Parts are listed for this many target durations.
 _UNIX_EPOCH = datetime.fromtimestamp(0, UTC)
+
+
+class PlaylistFormat(NamedTuple):
+    # For a player that stays at one edge. It has no parts, and a discontinuity after each of that edge's gaps, because
+    # Chromium's player fails at a longer hole than 2 s.
+    is_local: bool = False
+    is_fmp4: bool = False
+
+    @property
+    def name(self) -> str:
+        return f"{'segments' if self.is_local else 'media'}{'-fmp4' * self.is_fmp4}.m3u8"
 
 
 def quote_name(name: str) -> str:
@@ -32,19 +37,41 @@ def _format_date(time_us: int) -> str:
     return (_UNIX_EPOCH + timedelta(microseconds=time_us)).isoformat(timespec="milliseconds")
 
 
-def _format_parts(segment: Segment) -> Iterable[str]:
-    for index, part in enumerate(segment.parts):
-        is_independent = segment.is_independent and not index
-        attribute = ",GAP=YES" if part.data is None else ",INDEPENDENT=YES" * is_independent
-        duration_s = min(part.duration_us / 1e6, _PART_TARGET_S)
-        yield f'#EXT-X-PART:DURATION={duration_s:.5f},URI="{segment.index}.{index}.ts"{attribute}\n'
+@functools.cache
+def _format_low_latency_header(part_target_us: int) -> str:
+    hold_back_s = _HOLD_BACK_PART_COUNT * part_target_us / 1e6 + 0.001
+    return (
+        f"#EXT-X-SERVER-CONTROL:CAN-BLOCK-RELOAD=YES,PART-HOLD-BACK={hold_back_s:.3f}\n"
+        f"#EXT-X-PART-INF:PART-TARGET={part_target_us / 1e6:.3f}\n"
+    )
 
 
-def _create_placeholder(segment: Segment) -> Segment:
+def _format_part(segment: Segment, index: int, part_target_us: int, extension: str, is_gap: bool) -> str:
+    attribute = ",GAP=YES" if is_gap else ",INDEPENDENT=YES" * (segment.is_independent and not index)
+    duration_s = min(segment.parts[index].duration_us, part_target_us) / 1e6
+    return f'#EXT-X-PART:DURATION={duration_s:.5f},URI="{segment.index}.{index}.{extension}"{attribute}\n'
+
+
+def _format_parts(segment: Segment, part_target_us: int, extension: str, first_position: tuple[int, int]) -> list[str]:
+    lines, parts = segment.part_lines.setdefault(extension, []), segment.parts
+    for index in range(len(lines), len(parts)):
+        lines.append(_format_part(segment, index, part_target_us, extension, parts[index].data is None))
+    if segment.index > first_position[0]:
+        return lines
+    return [
+        _format_part(segment, index, part_target_us, extension, True)
+        if (segment.index, index) < first_position
+        else line
+        for index, line in enumerate(lines)
+    ]
+
+
+def _create_placeholder(segment: Segment, duration_us: int) -> Segment:
     """Return a gap to precede `segment`, because hls.js rejects a playlist that has only parts."""
     discontinuity_index = segment.discontinuity_index - segment.is_discontinuity
-    placeholder = Segment(segment.index - 1, discontinuity_index, False, segment.time_us - PART_TARGET_US)
-    placeholder.add_gaps(segment.time_us)
+    placeholder = Segment(segment.index - 1, discontinuity_index, False, segment.time_us - duration_us)
+    placeholder.keyframe_start = segment.keyframe_start
+    placeholder.add_gaps(segment.time_us, 1)
     return placeholder
 
 
@@ -61,17 +88,23 @@ def _is_remainder(window: SegmentWindow, segment: Segment) -> bool:
     )
 
 
-def render_media_playlist(window: SegmentWindow, other_renditions: Sequence[str], is_local: bool) -> bytes:
-    """`other_renditions` has the names of the other channels of the program."""
+def render_media_playlist(
+    window: SegmentWindow,
+    other_renditions: Sequence[str],
+    playlist_format: PlaylistFormat,
+    first_position: tuple[int, int] = (0, 0),
+) -> bytes:
+    """`other_renditions` has the names of the other channels of the program. Parts before `first_position` are gaps."""
     segments, (open_index, part_index) = window.list_segments(), window.position
     if not window.count_complete_segments():
-        segments.insert(0, _create_placeholder(segments[0]))
+        segments.insert(0, _create_placeholder(segments[0], window.part_target_us))
+    is_local, extension, map_name = playlist_format.is_local, "m4s" if playlist_format.is_fmp4 else "ts", ""
     first_segment, has_parts = segments[0], window.has_parts and not is_local
     discontinuity_index = first_segment.discontinuity_index - first_segment.is_discontinuity
     discontinuity_index += is_local * (first_segment.loss_count - first_segment.follows_loss)
     lines = [
         f"#EXTM3U\n#EXT-X-VERSION:6\n#EXT-X-TARGETDURATION:{window.target_duration_s}\n",
-        _LOW_LATENCY_HEADER * has_parts,
+        _format_low_latency_header(window.part_target_us) * has_parts,
         f"#EXT-X-MEDIA-SEQUENCE:{first_segment.index}\n",
         f"#EXT-X-DISCONTINUITY-SEQUENCE:{discontinuity_index}\n",
     ]
@@ -80,29 +113,30 @@ def render_media_playlist(window: SegmentWindow, other_renditions: Sequence[str]
         if segment.index == open_index and not (has_parts and segment.parts):
             break
         lines.append("#EXT-X-DISCONTINUITY\n" * (segment.is_discontinuity or (is_local and segment.follows_loss)))
+        if playlist_format.is_fmp4 and map_name != (map_name := get_initialization_name(segment)):
+            lines.append(f'#EXT-X-MAP:URI="{map_name}"\n')
         lines.append(f"#EXT-X-PROGRAM-DATE-TIME:{_format_date(segment.time_us)}\n")
         if has_parts and remaining_us <= 10**6 * _PART_LISTING_TARGET_COUNT * window.target_duration_s:
-            lines += _format_parts(segment)
+            lines += _format_parts(segment, window.part_target_us, extension, first_position)
         remaining_us -= segment.duration_us
         if segment.index < open_index:
             is_gap = not segment.size_bytes or (is_local and _is_remainder(window, segment))
             lines.append("#EXT-X-GAP\n" * is_gap)
-            lines.append(f"#EXTINF:{segment.duration_us / 1e6:.5f},\n{segment.index}.ts\n")
+            lines.append(f"#EXTINF:{segment.duration_us / 1e6:.5f},\n{segment.index}.{extension}\n")
     if has_parts and not window.is_closed:
-        lines.append(f'#EXT-X-PRELOAD-HINT:TYPE=PART,URI="{open_index}.{part_index}.ts"\n')
-        last_segment = segments[-1] if part_index or len(segments) == 1 else segments[-2]
-        position = f"LAST-MSN={last_segment.index},LAST-PART={max(len(last_segment.parts) - 1, 0)}"
+        lines.append(f'#EXT-X-PRELOAD-HINT:TYPE=PART,URI="{open_index}.{part_index}.{extension}"\n')
+        position = "LAST-MSN={},LAST-PART={}".format(*window.last_position)
         for name in other_renditions:  # They are aligned, and a request for one that is behind waits.
-            lines.append(f'#EXT-X-RENDITION-REPORT:URI="../{quote_name(name)}/{MEDIA_PLAYLIST_NAME}",{position}\n')
+            lines.append(f'#EXT-X-RENDITION-REPORT:URI="../{quote_name(name)}/{playlist_format.name}",{position}\n')
     return "".join(lines).encode()
 
 
 def render_multivariant_playlist(
-    renditions: Sequence[tuple[str, Rendition]], base_urls: Sequence[str], playlist_name: str
+    renditions: Sequence[tuple[str, Rendition]], edges: Sequence[tuple[str, str]]
 ) -> bytes:
-    """List each rendition, which comes with its channel's name, at each of a session's `base_urls`."""
+    """List each rendition, with its channel's name, at each edge, with its base URL and its playlist's name."""
     lines = ["#EXTM3U\n#EXT-X-VERSION:6\n"]
-    for base_url in base_urls:
+    for base_url, playlist_name in edges:
         for name, rendition in renditions:
             attributes = f"BANDWIDTH={1000 * rendition.peak_kbps},AVERAGE-BANDWIDTH={1000 * rendition.mean_kbps}"
             attributes += f',CODECS="{rendition.codecs}"' * bool(rendition.codecs)

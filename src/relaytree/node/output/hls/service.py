@@ -7,6 +7,7 @@ from dataclasses import replace
 from functools import partial
 from urllib.parse import unquote
 
+import msgspec
 from aiohttp import hdrs, web
 from yarl import URL
 
@@ -16,14 +17,15 @@ from relaytree.model.steering import order_overflow_edges
 from relaytree.model.token_bucket import TokenBucket
 from relaytree.node.control.peers import PeerService
 from relaytree.node.interface import DataPlane
-from relaytree.node.output.hls import playlists
-from relaytree.node.output.hls.packager import Content, Request, parse_request
+from relaytree.node.output.hls import playlists, resumption
+from relaytree.node.output.hls.packager import Content, MediaRequest, PlaylistRequest, Request, parse_request
 from relaytree.node.output.hls.session_tokens import SessionClaims, SessionSigner, create_claims
 from relaytree.node.output.hls.sessions import MAX_FETCH_SPEED, Hold, Session, SessionTable
 from relaytree.node.output.hls.streams import HlsStream
 from relaytree.node.output.stream_protocol import StreamProtocol, StreamRequest, format_response_head
 from relaytree.node.output.subscriptions import SubscriptionService
 from relaytree.node.requests import get_unready_reason, resolve_channel
+from relaytree.node.stamps import Rendition
 from relaytree.node.timing import RETRY_GRACE_S
 from relaytree.node.workers import hls_messages
 from relaytree.node.workers.handle import WorkerHandle
@@ -35,7 +37,9 @@ _CHECK_INTERVAL_S = RETRY_GRACE_S / 2
 _SESSION_CHECK_INTERVAL_S = 1.0
 _PLAYLIST_HEADERS = {"Content-Type": playlists.CONTENT_TYPE, "Cache-Control": "no-store"}
 # A shared cache would serve a session's URIs to viewers that no edge has admitted.
-_MEDIA_HEADERS = {"Content-Type": "video/mp2t", "Cache-Control": "private, max-age=60"}
+_MPEGTS_HEADERS = {"Content-Type": "video/mp2t", "Cache-Control": "private, max-age=60"}
+_FMP4_HEADERS = _MPEGTS_HEADERS | {"Content-Type": "video/mp4"}
+_CONTAINERS = ("mpegts", "fmp4")
 # ffmpeg and Chromium's player send this header. They never fail over, and would take a second edge for a rendition.
 _OPEN_RANGE = "bytes=0-"
 _RESPONSE_COST_S = 0.002  # The least that a response is charged, in seconds of media.
@@ -72,6 +76,8 @@ class HlsService:
     ) -> str | None:
         """Implements `stream_protocol.OpenStream` for a multivariant playlist."""
         plan = self._data_plane.plan
+        if (container := request.url.query.get("container")) not in (None, *_CONTAINERS):
+            raise InputError(f"container is {container!r:.40}; expected {' or '.join(_CONTAINERS)}")
         names = [plan.directory.channels[channel].name for channel in self.resolve_renditions(request.channel_name)]
         for name in names[:-1]:
             try:
@@ -153,14 +159,26 @@ class HlsService:
             (rendition for rendition in stream.packager.renditions if rendition.channel in channels),
             key=lambda rendition: (rendition.channel != channel, rendition.channel),
         )
+        if is_fmp4 := _selects_fmp4(request, renditions):  # It has only the first audio stream.
+            renditions = [
+                msgspec.structs.replace(
+                    rendition, codecs=",".join(rendition.codecs.split(",")[: 1 + bool(rendition.width)])
+                )
+                for rendition in renditions
+            ]
         path = f"hls/{self._signer.sign_token(claims, request.channel_name)}"
         # Some players resolve a relative URI against the URL that they requested before a redirect.
         edges = [claims.first_edge] * ("via" in request.url.query) + [claims.second_edge]
         urls = [directory.nodes[edge].http_url if edge < len(directory.nodes) else None for edge in edges]
         base_urls = [f"../../{path}"] * (len(edges) == 1 or not urls[0]) + [f"{url}/v1/{path}" for url in urls if url]
         named_renditions = [(directory.channels[rendition.channel].name, rendition) for rendition in renditions]
-        name = playlists.LOCAL_PLAYLIST_NAME if _is_local(request) else playlists.MEDIA_PLAYLIST_NAME
-        return playlists.render_multivariant_playlist(named_renditions, base_urls, name)
+        name = playlists.PlaylistFormat(_is_local(request), is_fmp4).name
+        names = [name] * len(base_urls)
+        if len(base_urls) == 2 and hdrs.ORIGIN in request.headers:  # The player is a script in a browser.
+            names = [
+                f"{name}?{resumption.OTHER_EDGE_PARAMETER}={edge}" for edge in (claims.second_edge, claims.first_edge)
+            ]
+        return playlists.render_multivariant_playlist(named_renditions, list(zip(base_urls, names, strict=True)))
 
     def _select_second_edge(self, channel: int) -> int:
         """Return the edge to which steering would send the channel's viewers if this one failed."""
@@ -261,18 +279,23 @@ class HlsService:
             head, body = self._encode_error(content)
             worker.queue.add_command(hls_messages.Resource(worker.pid, key, head, [body], _RESPONSE_COST_S, False))
             return
-        assert request is not None
-        headers = _PLAYLIST_HEADERS if request.is_playlist else _MEDIA_HEADERS
-        head = format_response_head(200, headers | {"Content-Length": str(sum(map(len, content.chunks)))})
+        chunks, nodes = content.chunks, self._data_plane.plan.directory.nodes
+        if isinstance(request, PlaylistRequest):
+            headers, edge = _PLAYLIST_HEADERS, request.other_edge
+            if content.last_position and edge is not None and edge < len(nodes) and (url := nodes[edge].http_url):
+                chunks = [*chunks, resumption.format_report(url, *content.last_position)]
+        else:
+            headers = _MPEGTS_HEADERS if isinstance(request, MediaRequest) and not request.is_fmp4 else _FMP4_HEADERS
+        head = format_response_head(200, headers | {"Content-Length": str(sum(map(len, chunks)))})
         items: list[bytes | tuple[int, int]] = []
-        for chunk in content.chunks:
+        for chunk in chunks:
             if (store := worker.queue.store) is None or len(chunk) <= _MAX_INLINE_BYTES:
                 items.append(chunk)
                 continue
             for offset in range(0, len(chunk), _MAX_STORED_BYTES):
                 view = memoryview(chunk)[offset : offset + _MAX_STORED_BYTES]
                 items.append((store.store_data(view), len(view)))
-        cost_s, is_cacheable = max(content.duration_s, _RESPONSE_COST_S), not request.is_playlist
+        cost_s, is_cacheable = max(content.duration_s, _RESPONSE_COST_S), not isinstance(request, PlaylistRequest)
         worker.queue.add_command(hls_messages.Resource(worker.pid, key, head, items, cost_s, is_cacheable))
 
     def _encode_error(self, error: Exception) -> tuple[bytes, bytes]:
@@ -316,6 +339,19 @@ class HlsService:
             for session in self.sessions.values():
                 if channel in session.holds:
                     session.release_channel(channel)
+
+
+def _selects_fmp4(request: StreamRequest, renditions: list[Rendition]) -> bool:
+    """Apple devices play H.265 only from fMP4. MPEG-TS needs no conversion, and keeps every stream."""
+    has_known_codecs = all(rendition.codecs for rendition in renditions)
+    if (container := request.url.query.get("container")) is None:
+        return has_known_codecs and any(rendition.codecs.startswith("hvc1") for rendition in renditions)
+    if container == "fmp4" and not has_known_codecs:
+        message = (
+            f"container=fmp4 requires H.264, H.265, AAC, MP3, AC-3 or E-AC-3; {request.channel_name} has another codec"
+        )
+        raise HttpError(409, "unsupported_codec", message)
+    return container == "fmp4"
 
 
 def _is_local(request: StreamRequest) -> bool:

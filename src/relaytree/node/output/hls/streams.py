@@ -10,7 +10,7 @@ from relaytree.model.errors import InputError
 from relaytree.node.core.streams.feed import ChannelFeed
 from relaytree.node.core.streams.viewer import Viewer
 from relaytree.node.interface import DataPlane, HistoryOutline
-from relaytree.node.output.hls.packager import Content, Packager, Request
+from relaytree.node.output.hls.packager import Content, Packager, PlaylistRequest, Request
 from relaytree.node.output.subscriptions import PLAYER_KEYFRAME_TIMEOUT_S
 from relaytree.node.timing import HISTORY_TIMEOUT_S
 from relaytree.runtime.http import HttpError
@@ -116,7 +116,10 @@ class HlsStream:
         try:
             content, failure = self.packager.find_content(request), self.packager.failure
             if failure is not None:
-                is_stale = request.is_playlist and time.monotonic() > self._live_time_s + STALE_PLAYLIST_DURATION_S
+                is_stale = (
+                    isinstance(request, PlaylistRequest)
+                    and time.monotonic() > self._live_time_s + STALE_PLAYLIST_DURATION_S
+                )
                 if content is None or is_stale:
                     raise HttpError(503, failure.reason, failure.message)
         except (HttpError, InputError) as error:

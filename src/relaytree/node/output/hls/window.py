@@ -13,7 +13,7 @@ from relaytree.model.records import KEYFRAME_FLAG, RECORD_HEADER
 from relaytree.node.ingest.mpegts_keyframes import MAX_KEYFRAME_INTERVAL_S
 from relaytree.node.ingest.mpegts_packets import PACKET_SIZE, read_pid
 from relaytree.node.interface import RECORD_OFFSET, Buffer
-from relaytree.node.stamps import PART_TARGET_US, Stamp
+from relaytree.node.stamps import KEYFRAME_START_BYTES, Stamp
 
 # In target durations: how much a playlist lists, and how much more stays available to players that have read it.
 LISTED_TARGET_COUNT, _UNLISTED_TARGET_COUNT = 4, 2
@@ -42,22 +42,23 @@ class Segment:
     follows_loss: bool = False  # Its timestamps jump over a gap at this edge, without a discontinuity of the origin.
     loss_count: int = 0  # Of the window's segments with `follows_loss`, up to this one.
     is_pending: bool = False  # Its parts are from an outline, and lack their media.
+    keyframe_start: bytes = b""  # Of the latest keyframe that began a segment.
+    fragments: dict[int, bytes] = field(default_factory=dict)  # The parts that have been requested as MP4, by index.
+    part_lines: dict[str, list[str]] = field(default_factory=dict)  # Of playlists, by file extension.
 
     def add_part(self, duration_us: int, data: bytes | None) -> None:
         self.parts.append(Part(duration_us := max(duration_us, _MIN_DURATION_US), data))
         self.duration_us += duration_us
         self.size_bytes += len(data or b"")
 
-    def add_gaps(self, end_time_us: int, part_count: int | None = None) -> None:
+    def add_gaps(self, end_time_us: int, part_count: int) -> None:
         """Extend the segment to `end_time_us` with parts of equal duration."""
         duration_us = end_time_us - self.time_us - self.duration_us
-        if part_count is None:
-            part_count = max(math.ceil(duration_us / PART_TARGET_US), not self.parts)
         for _ in range(part_count):
             self.add_part(duration_us // part_count, None)
 
 
-def _extract_tables(keyframe: Buffer) -> bytes:
+def extract_tables(keyframe: Buffer) -> bytes:
     """Return the PAT and the PMT with which `keyframe` begins."""
     pids, end = {0}, 0
     while end < len(keyframe) and len(pids := pids | {read_pid(bytes(keyframe[end : end + 3]))}) <= 2:
@@ -72,10 +73,9 @@ class SegmentWindow:
         """Requires `can_start_window`."""
         self.segments = deque[Segment]()
         self.first_listed_index = stamp.segment_index
-        self.target_duration_s = stamp.target_duration_s
+        self.target_duration_s, self.part_target_us = stamp.target_duration_s, stamp.part_target_us
         self.has_parts = True  # False once pictures have been too rare for the part target duration.
         self.is_closed = False
-        self._tables = b""
         self._chunks: list[Buffer] | None = None  # Of the open part; None if it is a gap.
         self._open_size_bytes = 0
         self._first_frame = self._last_frame = frame  # Of the open part.
@@ -86,6 +86,12 @@ class SegmentWindow:
         """The segment index and the part index of the open part."""
         segment = self.segments[-1]
         return (segment.index + 1, 0) if self.is_closed else (segment.index, len(segment.parts))
+
+    @property
+    def last_position(self) -> tuple[int, int]:
+        """The segment index and the part index of the last closed part."""
+        segment = self.segments[-1] if self.segments[-1].parts or len(self.segments) == 1 else self.segments[-2]
+        return segment.index, max(len(segment.parts) - 1, 0)
 
     def get_segment(self, index: int) -> Segment | None:
         offset = index - self.segments[0].index
@@ -122,7 +128,7 @@ class SegmentWindow:
         discontinuity_count = stamp.discontinuity_index - segment.discontinuity_index
         is_later = (stamp.segment_index, stamp.part_index) > self.position
         is_near = skipped_count <= _MAX_SKIPPED_SEGMENT_COUNT and 0 <= discontinuity_count <= min(skipped_count + 1, 1)
-        return is_later and is_near and not self.is_closed
+        return is_later and is_near and stamp.part_target_us in (0, self.part_target_us) and not self.is_closed
 
     def add_stamped_frame(self, frame: Buffer, payload: Buffer, stamp: Stamp) -> None:
         """Close the open part, and begin that of `stamp`. Requires `can_continue`."""
@@ -167,25 +173,26 @@ class SegmentWindow:
         first_us, last_us = (
             RECORD_HEADER.unpack_from(frame, RECORD_OFFSET)[4] for frame in (self._first_frame, self._last_frame)
         )
-        return min(max(int(last_us - first_us), PART_TARGET_US // 10), PART_TARGET_US)
+        return min(max(int(last_us - first_us), self.part_target_us // 10), self.part_target_us)
 
     def _close_part(self, duration_us: int) -> None:
         assert self._chunks is not None
         segment = self.segments[-1]
         segment.add_part(duration_us, b"".join(self._chunks))
         self.discard_open_part()
-        self.has_parts &= duration_us <= 2 * PART_TARGET_US
+        self.has_parts &= duration_us <= 2 * self.part_target_us
         self.target_duration_s = max(self.target_duration_s, round(segment.duration_us / 1e6))
 
     def _add_missing_segments(self, stamp: Stamp, is_continuous: bool) -> None:
         """Fill the time until the segment of `stamp` with gaps, and add that segment if its first part is missing."""
         segment, target_us = self.segments[-1], 10**6 * self.target_duration_s
-        end_time_us = stamp.time_us - stamp.part_index * PART_TARGET_US
+        end_time_us = stamp.time_us - stamp.part_index * self.part_target_us
         for remaining_count in range(stamp.segment_index - segment.index, 0, -1):
             if is_continuous or not segment.parts:
                 duration_us = min((end_time_us - segment.time_us) // remaining_count, target_us)
-                if duration_us - segment.duration_us > PART_TARGET_US // 10 or not segment.parts:
-                    segment.add_gaps(segment.time_us + duration_us)
+                if duration_us - segment.duration_us > self.part_target_us // 10 or not segment.parts:
+                    part_count = math.ceil((duration_us - segment.duration_us) / self.part_target_us)
+                    segment.add_gaps(segment.time_us + duration_us, max(part_count, 1))
             if remaining_count == 1 and not stamp.part_index:
                 return
             # The discontinuity lies in the missing segments, unless the segment of `stamp` begins with it.
@@ -193,7 +200,14 @@ class SegmentWindow:
             time_us = segment.time_us + segment.duration_us
             time_us = max(time_us, end_time_us) if remaining_count == 1 else time_us
             is_discontinuity = index != segment.discontinuity_index
-            segment = Segment(segment.index + 1, index, is_discontinuity, time_us, loss_count=segment.loss_count)
+            segment = Segment(
+                segment.index + 1,
+                index,
+                is_discontinuity,
+                time_us,
+                loss_count=segment.loss_count,
+                keyframe_start=segment.keyframe_start,
+            )
             self.segments.append(segment)
 
     def _start_segment(self, frame: Buffer, payload: Buffer, stamp: Stamp, is_decodable: bool = False) -> None:
@@ -205,13 +219,16 @@ class SegmentWindow:
             previous = self.segments[-1]
             segment.is_discontinuity = stamp.discontinuity_index != previous.discontinuity_index
             segment.follows_loss = is_keyframe and not (is_decodable or segment.is_discontinuity)
-            segment.loss_count = previous.loss_count + segment.follows_loss
+            segment.loss_count, segment.keyframe_start = (
+                previous.loss_count + segment.follows_loss,
+                previous.keyframe_start,
+            )
         self.segments.append(segment)
         if is_keyframe:
-            self._tables = _extract_tables(payload)
+            segment.keyframe_start = bytes(payload[:KEYFRAME_START_BYTES])
             self._start_part(frame, [payload])
         elif is_decodable:
-            self._start_part(frame, [self._tables, payload])
+            self._start_part(frame, [extract_tables(segment.keyframe_start), payload])
 
     def _start_part(self, frame: Buffer, chunks: list[Buffer]) -> None:
         self._chunks, self._open_size_bytes = chunks, 0

@@ -1,0 +1,105 @@
+"""An origin's numbering and an edge's packager, without a network between them."""
+
+from typing import NamedTuple
+
+from relaytree.model.node_plan import Directory, NodePlan, NodeUpdate, encode_directory
+from relaytree.model.records import encode_record
+from relaytree.model.topology import Channel, Node
+from relaytree.node.core.streams.ordering import Gap
+from relaytree.node.core.wire import encode_frame
+from relaytree.node.ingest.hls_numbering import SegmentNumbering
+from relaytree.node.ingest.mpegts_packets import create_packet
+from relaytree.node.interface import RECORD_OFFSET, HistoryOutline
+from relaytree.node.output.hls.packager import Packager, parse_request
+from relaytree.node.stamps import STAMPED_FLAG, remove_stamp
+from tests.support.hls import sources
+from tests.support.hls.clients import Recording, parse_playlist
+
+START_TIME_S = 1_800_000_000
+TABLES = create_packet(0, 0, b"\xff" * 184) + create_packet(0x1000, 0, b"\xff" * 184)
+WRAP_S = 2**33 / 90_000
+
+
+class Picture(NamedTuple):
+    timestamp_s: float
+    is_keyframe: bool
+
+
+def list_pictures(duration_s, fps=25.0, gop=50, start_s=1.4):
+    return [Picture((start_s + index / fps) % WRAP_S, not index % gop) for index in range(round(duration_s * fps))]
+
+
+class Origin:
+    """Channels 0 and 1 are renditions of a program."""
+
+    def __init__(self, keyframe_interval_s=2):
+        channels = tuple(Channel(name, 0, 500, 25, keyframe_interval_s, 8, program="sport") for name in ("high", "low"))
+        plan, programs = NodePlan("origin"), {}
+        plan.apply_update(
+            NodeUpdate(
+                1, "hash", None, directory=encode_directory(Directory((Node("origin", 0, "origin", 1),), channels))
+            )
+        )
+        self.numberings = [SegmentNumbering(plan, channel, programs) for channel in (0, 1)]
+        self.frames, self.publishers = ([], []), [object(), object()]
+
+    def publish(self, picture, time_s, channel=0, packet_count=1, payload=b""):
+        frames, time_us = self.frames[channel], round(1e6 * (START_TIME_S + time_s))
+        payload = (
+            payload or TABLES * picture.is_keyframe + create_packet(0x100, 0, len(frames).to_bytes(4)) * packet_count
+        )
+        stamp = (
+            b""
+            if picture.timestamp_s is None
+            else self.numberings[channel].stamp_picture(
+                self.publishers[channel], payload, picture.is_keyframe, picture.timestamp_s, time_us, 0
+            )
+        )
+        fields = channel, 1, picture.is_keyframe | STAMPED_FLAG * bool(stamp), len(frames) + 1, time_us
+        frames.append(encode_frame(*fields, payload + stamp))
+        if stamp:
+            assert remove_stamp(frames[-1][RECORD_OFFSET:]) == encode_record(
+                0, payload, picture.is_keyframe, *fields[3:]
+            )
+
+    def publish_clip(self, path):
+        for index, frame in enumerate(sources.split_clip(path)):
+            self.publish(Picture(frame.decoding_time_s, frame.is_keyframe), index / sources.FPS, payload=frame.payload)
+        return self.frames[0]
+
+    def publish_all(self, pictures, fps=25.0, **options):
+        for picture in pictures:
+            self.publish(picture, len(self.frames[0]) / fps, **options)
+        return self.frames[0]
+
+
+def create_packager():
+    packager = Packager(lambda: None, list, lambda _sequence: None)
+    packager.add_outline(HistoryOutline([], 0))
+    return packager
+
+
+def read_resource(packager, name):
+    content = packager.find_content(parse_request(name))
+    return content and b"".join(content.chunks)
+
+
+def record_edge(frames, lost_indexes=(), playlist_name="media.m3u8"):
+    """Return every playlist, part and segment that the first session gets at an edge that receives `frames`."""
+    packager, recording = create_packager(), Recording()
+    for index, frame in enumerate(frames):
+        if index in lost_indexes:
+            packager.write_gap(Gap(index, index), "upstream_failure")
+            continue
+        packager.write_frame(frame)
+        packager.add_outline(HistoryOutline([], 0))
+        text = read_resource(packager, playlist_name)
+        if text and (recording.playlists[-1][1] != text.decode() if recording.playlists else packager.is_startable):
+            recording.playlists.append((index, text.decode()))
+            for segment in parse_playlist(text.decode()).segments:
+                names = [segment.init_section.uri] if segment.init_section else []
+                names += [part.uri for part in segment.parts if not part.gap]
+                for name in names + [segment.uri] * bool(segment.uri and not segment.gap_tag):
+                    data = read_resource(packager, name)
+                    assert recording.media.setdefault(name, data) == data
+    return recording
