@@ -293,14 +293,25 @@ class Client:
     async def __aexit__(self, *exception_info: object) -> None:
         await self.close()
 
+    @property
+    def http_session(self) -> aiohttp.ClientSession:
+        """For other requests with the same token, such as those of HLS."""
+        return self._session
+
     async def close(self) -> None:
         await self._session.close()
 
     async def publish(self, origin_url: str, channel: str, frames: AsyncIterable[Frame]) -> None:
         """Send each frame as `frames` yields it. Raise `RequestError` if the origin rejects or replaces the stream."""
-        body = _encode_frames(frames)
+        await self._put_stream(_get_frames_url(origin_url, channel), _encode_frames(frames))
+
+    async def publish_mpegts(self, origin_url: str, channel: str, chunks: AsyncIterable[bytes]) -> None:
+        """Like `publish`, for a transport stream."""
+        await self._put_stream(URL(_get_frames_url(origin_url, channel), encoded=True).with_name("stream.ts"), chunks)
+
+    async def _put_stream(self, url: URL | str, body: AsyncIterable[bytes]) -> None:
         timeout = aiohttp.ClientTimeout(sock_connect=self._session.timeout.sock_connect)
-        async with self._session.put(_get_frames_url(origin_url, channel), data=body, timeout=timeout) as response:
+        async with self._session.put(url, data=body, timeout=timeout) as response:
             await _raise_for_error(response)
 
     @asynccontextmanager

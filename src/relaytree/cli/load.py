@@ -15,6 +15,7 @@ from relaytree.cli.testbed_options import (
     Duration,
     FrameRateScale,
     FrameSizeScale,
+    HlsShare,
     ScenarioArgument,
     Seed,
     Steering,
@@ -65,6 +66,7 @@ def command(
     frame_rate_scale: FrameRateScale = 1.0,
     frame_size_scale: FrameSizeScale = 1.0,
     channel_share: ChannelShare = 1.0,
+    hls_share: HlsShare = 0.0,
     warm_up: WarmUp = DEFAULT_WARM_UP_S,
 ) -> None:
     """Play the publishers and viewers of some nodes of a running cluster, and record them for `verify`."""
@@ -75,6 +77,7 @@ def command(
         frame_rate_scale=frame_rate_scale,
         frame_size_scale=frame_size_scale,
         channel_share=channel_share,
+        hls_share=hls_share,
         warm_up_s=warm_up,
         is_steered=steering,
         **msgspec.structs.asdict(video_settings),

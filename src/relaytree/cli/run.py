@@ -16,6 +16,7 @@ from relaytree.cli.testbed_options import (
     Duration,
     FrameRateScale,
     FrameSizeScale,
+    HlsShare,
     PlannerCount,
     ScenarioArgument,
     Seed,
@@ -67,6 +68,7 @@ def command(
     frame_rate_scale: FrameRateScale = 1.0,
     frame_size_scale: FrameSizeScale = 1.0,
     channel_share: ChannelShare = 1.0,
+    hls_share: HlsShare = 0.0,
     warm_up: Annotated[
         float | None,
         typer.Option(
@@ -96,6 +98,7 @@ def command(
         frame_rate_scale=frame_rate_scale,
         frame_size_scale=frame_size_scale,
         channel_share=channel_share,
+        hls_share=hls_share,
         is_steered=steering,
         **msgspec.structs.asdict(video_settings),
     )

@@ -15,6 +15,7 @@ AlignedKeyframes = Annotated[bool, typer.Option(help="Send the keyframes of all 
 FrameRateScale = Annotated[float, typer.Option(help="Multiplies the frame rate; at most 1.")]
 FrameSizeScale = Annotated[float, typer.Option(help="Multiplies the frame size; at most 1.")]
 ChannelShare = Annotated[float, typer.Option(help="Share of the channels that are played.")]
+HlsShare = Annotated[float, typer.Option(help="Share of the played channels that viewers watch as low-latency HLS.")]
 WarmUp = Annotated[float, typer.Option(help="Seconds before time 0 in which the initial viewers join.")]
 Steering = Annotated[
     bool, typer.Option("--steering", help="Viewers ask their edge at /v1/watch, which may redirect them.")

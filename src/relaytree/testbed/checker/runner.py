@@ -11,6 +11,7 @@ from relaytree.testbed.checker.promises import (
     epochs,
     evidence,
     gaps,
+    hls,
     lateness,
     loops,
     order,
@@ -50,6 +51,7 @@ _RUN_CHECKS = (
     evidence.check_logs,
     evidence.check_publishers,
     evidence.check_demand,
+    hls.check_hls_viewers,
 )
 
 

@@ -49,6 +49,36 @@ class ViewerRequest(msgspec.Struct, omit_defaults=True, gc=False):
         return self.channel, self.edge if self.demand_edge is None else self.demand_edge
 
 
+class HlsPart(msgspec.Struct, array_like=True, gc=False):
+    edge: int
+    segment_index: int
+    part_index: int
+    discontinuity_index: int
+    list_time_s: float  # When the viewer first got a playlist with it.
+    is_gap: bool
+    checksum: int = 0
+    frames: list[tuple[int, int]] = []  # The number and the checksum of each.
+
+
+class HlsFailure(msgspec.Struct, frozen=True, gc=False):
+    time_s: float
+    edge: int
+    status: int | None  # None if the connection failed.
+    reason: str
+
+
+class HlsViewerRecord(msgspec.Struct, gc=False):
+    """One period of a pair's demand."""
+
+    channel: int
+    edge: int
+    start_time_s: float
+    end_time_s: float = 0.0
+    sessions: list[tuple[float, list[int]]] = []  # When each began, and the edges that its playlist listed.
+    parts: list[HlsPart] = []
+    failures: list[HlsFailure] = []
+
+
 class PublisherConnection(msgspec.Struct, gc=False):
     """One PUT of a channel's frames, which carried its origin's frames from `first_frame_number` to the next PUT."""
 
@@ -67,6 +97,7 @@ class WorkerHistory(msgspec.Struct):
     requests: list[ViewerRequest] = []  # Indexed by `number`.
     publisher_connections: list[PublisherConnection] = []
     has_late_records: bool = False  # False in the histories of the releases that had no such record.
+    hls_viewers: list[HlsViewerRecord] = []
 
 
 def get_worker_history_path(directory: Path, worker_name: str) -> Path:

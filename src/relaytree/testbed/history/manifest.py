@@ -29,6 +29,7 @@ class LoadSettings(VideoSettings, frozen=True, kw_only=True):
     frame_rate_scale: float = 1.0
     frame_size_scale: float = 1.0
     channel_share: float = 1.0  # The other channels have no publisher and no viewer.
+    hls_share: float = 0.0  # Of the played channels. They are published as MPEG-TS, and watched as HLS.
     is_steered: bool = False  # Viewers ask at /v1/watch, and retry at the next edge of their site.
     warm_up_s: float = DEFAULT_WARM_UP_S  # The demand of time 0 is requested during this period before time 0.
 
@@ -36,17 +37,19 @@ class LoadSettings(VideoSettings, frozen=True, kw_only=True):
         for name in ("frame_rate_scale", "frame_size_scale", "channel_share"):
             if not 0 < getattr(self, name) <= 1:
                 raise InputError(f"{name} is {getattr(self, name)}; expected a value above 0 and at most 1")
+        if not 0 <= self.hls_share < 1:
+            raise InputError(f"hls_share is {self.hls_share}; expected at least 0 and below 1")
         if not self.warm_up_s >= 0:
             raise InputError(f"warm_up_s is {self.warm_up_s}; expected 0 or more")
 
-    def is_channel_played(self, channel: int) -> bool:
-        """Select `channel_share` of the channels, evenly spaced and beginning with channel 0."""
-        return math.ceil(round((channel + 1) * self.channel_share, 9)) > math.ceil(
-            round(channel * self.channel_share, 9)
-        )
+    def is_channel_played(self, channel: int, is_hls: bool = False) -> bool:
+        """Select `channel_share` of the channels, evenly spaced and beginning with channel 0, which has records."""
+        rank = math.ceil(round(channel * self.channel_share, 9))
+        has_hls = math.floor(round((rank + 1) * self.hls_share, 9)) > math.floor(round(rank * self.hls_share, 9))
+        return math.ceil(round((channel + 1) * self.channel_share, 9)) > rank and has_hls == is_hls
 
-    def select_played_demand(self, scenario: Scenario) -> NDArray[Any]:
-        channels = list(filter(self.is_channel_played, range(len(scenario.topology.channels))))
+    def select_played_demand(self, scenario: Scenario, is_hls: bool = False) -> NDArray[Any]:
+        channels = [index for index in range(len(scenario.topology.channels)) if self.is_channel_played(index, is_hls)]
         return scenario.demand[np.isin(scenario.demand["channel"], channels)]
 
     def get_frame_period_s(self, channel: Channel) -> float:

@@ -53,12 +53,31 @@ class WorkerJob(msgspec.Struct, frozen=True):
     channels: tuple[Channel, ...] = ()
     edge_urls: dict[int, str] = {}
     edge_sites: dict[int, int] = {}
+    is_hls: bool = False
+
+    def list_entry_edges(self, edge: int) -> list[int]:
+        """A steered viewer tries the edges of its site in turn, as it would the addresses of a DNS name."""
+        if not self.settings.is_steered:
+            return [edge]
+        sites = self.edge_sites
+        return sorted((other for other in sites if sites[other] == sites[edge]), key=lambda other: other < edge)
 
 
 def create_jobs(
     base_job: WorkerJob, scenario: Scenario, node_urls: Mapping[str, str], publish_token: str, view_token: str
 ) -> list[WorkerJob]:
     """Return the jobs that publish to the origins and watch at the edges that `node_urls` names."""
+    hls_job = msgspec.structs.replace(base_job, name=f"{base_job.name}-hls", is_hls=True)
+    return [
+        job
+        for format_job in ([base_job, hls_job] if base_job.settings.hls_share else [base_job])
+        for job in _create_format_jobs(format_job, scenario, node_urls, publish_token, view_token)
+    ]
+
+
+def _create_format_jobs(
+    base_job: WorkerJob, scenario: Scenario, node_urls: Mapping[str, str], publish_token: str, view_token: str
+) -> list[WorkerJob]:
     topology, settings = scenario.topology, base_job.settings
     urls = {index: node_urls[node.name] for index, node in enumerate(topology.nodes) if node.name in node_urls}
     if settings.is_steered:
@@ -69,7 +88,7 @@ def create_jobs(
     publishers = [
         msgspec.structs.replace(publisher, stalls_s=scenario.list_stalls_s(index))
         for index, channel in enumerate(topology.channels)
-        if settings.is_channel_played(index) and channel.origin in urls
+        if settings.is_channel_played(index, base_job.is_hls) and channel.origin in urls
         for publisher in _create_publisher_jobs(topology, index, urls)
     ]
     # One worker numbers the frames for both origins of a channel.
@@ -77,7 +96,7 @@ def create_jobs(
     published_rate = sum(frame_rates[publisher.channel_index] for publisher in publishers)
     publisher_worker_count = _compute_worker_count(published_rate / _PUBLISHED_FRAMES_PER_WORKER_S)
 
-    rows = settings.select_played_demand(scenario)
+    rows = settings.select_played_demand(scenario, base_job.is_hls)
     rows = rows[np.isin(rows["edge"], list(urls)) & (rows["time_s"] < base_job.duration_s)]
     played_scenario = Scenario(topology, rows)
     sample_times_s = np.linspace(0, base_job.duration_s, _PEAK_SAMPLE_COUNT)

@@ -15,6 +15,7 @@ from relaytree.testbed.history.tables import BACKUP_FLAG, PUBLISHED_FRAMES
 from relaytree.testbed.load.jobs import PublisherJob, WorkerJob
 from relaytree.testbed.load.payloads import create_payload
 from relaytree.testbed.load.timing import RETRY_INTERVAL_S, sleep_until
+from relaytree.testbed.load.transport_stream import encode_frames
 from relaytree.testbed.video.streams import Stream, create_streams
 
 # Like a live encoder, a publisher that its origin has blocked for longer than this skips to the present.
@@ -35,7 +36,7 @@ class Publisher:
         self._file, self._history = file, history
         self._frame_counts = frame_counts  # By channel. The publishers at both origins of a channel share its count.
 
-    async def publish_frames(self, client: Client, start_time_s: float) -> None:
+    async def publish_frames(self, client: Client, start_time_s: float, is_mpegts: bool = False) -> None:
         """Publish until cancelled, and reconnect after each failure."""
         job = self._job
         while True:
@@ -44,9 +45,13 @@ class Publisher:
             )
             self._history.publisher_connections.append(connection)
             try:
-                await client.publish(
-                    job.origin_url, self._channel_name, self._generate_frames(connection, start_time_s)
-                )
+                frames = self._generate_frames(connection, start_time_s)
+                if is_mpegts:
+                    await client.publish_mpegts(
+                        job.origin_url, self._channel_name, encode_frames(frames, self._stream.period_s)
+                    )
+                else:
+                    await client.publish(job.origin_url, self._channel_name, frames)
                 connection.error = "the origin completed the request before the end of its body"
             except (RequestError, aiohttp.ClientError, OSError) as error:
                 connection.error = f"{type(error).__name__}: {error}"

@@ -13,6 +13,7 @@ from relaytree.client import Client, RequestError, Subscription, decode_end, dec
 from relaytree.model.records import RecordKind, RecordSizeError
 from relaytree.testbed.history.clients import GapRecord, LateRecord, ViewerRequest, WorkerHistory
 from relaytree.testbed.history.tables import RECEIVED_FRAMES
+from relaytree.testbed.load.hls_viewer import HlsViewer
 from relaytree.testbed.load.jobs import DemandChange, WorkerJob
 from relaytree.testbed.load.payloads import get_frame_number
 from relaytree.testbed.load.timing import RETRY_INTERVAL_S, sleep_until
@@ -36,7 +37,7 @@ class Viewer:
 
     async def watch_channel(self, client: Client) -> None:
         """Watch until cancelled; after an `end` record, a refusal or a lost connection, resume with `after`."""
-        for attempt, edge in enumerate(itertools.cycle(self._list_entry_edges())):
+        for attempt, edge in enumerate(itertools.cycle(self._job.list_entry_edges(self._edge))):
             self._start_request(edge, is_retry=attempt > 0)
             try:
                 await self._send_request(client)
@@ -49,13 +50,6 @@ class Viewer:
             finally:
                 self._request.end_time_s = time.time()
             await asyncio.sleep(RETRY_INTERVAL_S)
-
-    def _list_entry_edges(self) -> list[int]:
-        """A steered viewer tries the edges of its site in turn, as it would the addresses of a DNS name."""
-        if not self._job.settings.is_steered:
-            return [self._edge]
-        sites = self._job.edge_sites
-        return sorted((edge for edge in sites if sites[edge] == sites[self._edge]), key=lambda edge: edge < self._edge)
 
     def _start_request(self, edge: int, is_retry: bool) -> None:
         requests = self._history.requests
@@ -130,7 +124,7 @@ async def follow_demand(
     client: Client, job: WorkerJob, start_time_s: float, file: BinaryIO, history: WorkerHistory
 ) -> None:
     """Start, resize and stop viewers at the times of `job.demand`, until cancelled."""
-    viewers: dict[tuple[int, int], tuple[Viewer, asyncio.Task[None]]] = {}
+    viewers: dict[tuple[int, int], tuple[Viewer | HlsViewer, asyncio.Task[None]]] = {}
     history.has_late_records = True
     async with asyncio.TaskGroup() as task_group:
         for change in job.demand:
@@ -140,7 +134,7 @@ async def follow_demand(
             pair = change.channel, change.edge
             if pair not in viewers:
                 if change.viewer_count:
-                    viewer = Viewer(job, change, file, history)
+                    viewer = HlsViewer(job, change, history) if job.is_hls else Viewer(job, change, file, history)
                     viewers[pair] = viewer, task_group.create_task(viewer.watch_channel(client))
             elif change.viewer_count:
                 viewers[pair][0].set_viewer_count(change.viewer_count)

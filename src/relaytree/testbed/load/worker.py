@@ -42,7 +42,7 @@ async def run_job(job: WorkerJob, streams: list[Stream], start_time_s: float, st
                 channel_name = job.channels[publisher_job.channel_index].name
                 publisher = Publisher(publisher_job, channel_name, stream, frame_counts, file, history)
                 await sleep_until(start_time_s - job.settings.warm_up_s - PUBLISHER_LEAD_S)
-                await publisher.publish_frames(client, start_time_s)
+                await publisher.publish_frames(client, start_time_s, job.is_hls)
 
             async def stop_at_end() -> None:
                 # Publishers outlast viewers, which would otherwise see the end of the run as a stall.

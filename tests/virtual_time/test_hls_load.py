@@ -1,0 +1,107 @@
+"""The test bed's HLS viewers under faults, and the checker's rules for them."""
+
+from dataclasses import replace
+
+import numpy as np
+import pytest
+
+from relaytree.model.scenario import DEMAND_DTYPE, Fault
+from relaytree.testbed.checker.observations import Observations
+from relaytree.testbed.checker.promises.hls import check_hls_viewers
+from relaytree.testbed.checker.violations import Kind
+from relaytree.testbed.history.clients import HlsFailure
+from relaytree.testbed.history.manifest import LoadSettings
+from relaytree.testbed.history.run import read_run_history
+from tests.support.cluster import assert_passed
+from tests.support.hls import sources
+from tests.support.virtual_time import simulate_scenario
+
+RELAY, FIRST_EDGE, SECOND_EDGE = 2, 4, 5
+NEWS = 1
+
+
+def simulate(directory, duration_s, faults=()):
+    """Return the history of a run in which two edges have an HLS viewer of the news channel."""
+    rows = [(0, 0, RELAY, 1), (0, NEWS, FIRST_EDGE, 1), (0, NEWS, SECOND_EDGE, 1)]
+    scenario = replace(sources.create_scenario(), demand=np.array(rows, DEMAND_DTYPE), faults=tuple(faults))
+    assert_passed(simulate_scenario(scenario, directory, duration_s, load=LoadSettings(hls_share=0.5))[0])
+    return read_run_history(directory)
+
+
+def list_viewers(history):
+    return sorted(
+        (viewer for worker in history.workers.values() for viewer in worker.hls_viewers), key=lambda viewer: viewer.edge
+    )
+
+
+def test_viewers_continue_through_faults(tmp_path):
+    faults = [
+        Fault(10, "kill", "node:edge-1", 6),
+        Fault(22, "pause", "node:edge-2", 4),
+        Fault(32, "kill", "node:origin-1", 20),
+    ]
+    history = simulate(tmp_path, 42, faults)
+    first, second = list_viewers(history)
+    assert len(first.sessions) == 1 and len({part.edge for part in first.parts}) == 2
+    assert any(part.is_gap for part in second.parts)
+    for viewer in (first, second):
+        assert len({part.discontinuity_index for part in viewer.parts if part.frames}) == 2
+        assert viewer.parts[-1].list_time_s > history.manifest.end_time_s - 1
+
+
+@pytest.fixture(scope="module")
+def run_directory(tmp_path_factory):
+    simulate(directory := tmp_path_factory.mktemp("hls"), 14)
+    return directory
+
+
+def corrupt_frame(viewer):
+    viewer.parts[-9].frames[1] = viewer.parts[-9].frames[1][0], 0
+
+
+def change_bytes(viewer):
+    viewer.parts[-9].checksum ^= 1
+
+
+def drop_frame(viewer):
+    del viewer.parts[-9].frames[1]
+
+
+def repeat_part(viewer):
+    viewer.parts.insert(-9, viewer.parts[-9])
+
+
+def mark_gap(viewer):
+    viewer.parts[-9].is_gap, viewer.parts[-9].frames = True, []
+
+
+def stop_early(viewer):
+    del viewer.parts[-12:]
+
+
+def delay_parts(viewer):
+    for part in viewer.parts[-9:]:
+        part.list_time_s += 0.6
+
+
+def refuse_request(viewer):
+    viewer.failures.append(HlsFailure(viewer.end_time_s - 1, viewer.edge, 429, "rate_limit"))
+
+
+@pytest.mark.parametrize(
+    ("damage", "expected_kind"),
+    [
+        (corrupt_frame, Kind.PAYLOAD),
+        (change_bytes, Kind.NUMBERING),
+        (drop_frame, Kind.GAP),
+        (repeat_part, Kind.ORDER),
+        (mark_gap, Kind.GAP),
+        (stop_early, Kind.STALL),
+        (delay_parts, Kind.DELAY),
+        (refuse_request, Kind.WRONG_ANSWER),
+    ],
+)
+def test_checker_finds_damaged_history(run_directory, damage, expected_kind):
+    history = read_run_history(run_directory)
+    damage(list_viewers(history)[0])
+    assert {violation.kind for violation in check_hls_viewers(Observations(history))} == {expected_kind}
