@@ -70,7 +70,11 @@ def publish_pictures(server: Relaytree, resource: str, profile: Profile, picture
 async def verify_stream(session: aiohttp.ClientSession, url: str, clip: bytes, record_counts: Counter[int]) -> None:
     """Raise an error unless the payloads, from the first keyframe on, continue `clip` in a loop."""
     parser, offset, looped_clip = RecordParser(), None, 2 * clip
-    async with session.get(url, raise_for_status=True) as response:
+    while (response := await session.get(url)).status == 503:
+        print(f"Retrying a viewer after {await response.text()}")
+        await asyncio.sleep(1)
+    async with response:
+        response.raise_for_status()
         async for chunk in response.content.iter_any():
             for record in parser.parse_chunk(chunk):
                 record_counts[record.kind] += 1

@@ -32,6 +32,7 @@ _MAX_NEW_CONNECTION_DURATION_S = 0.01  # Several times a handshake and a request
 # this share of the time in addition.
 _AUTHENTICATED_BYTE_DURATION_S, _AUTHENTICATED_SHARE = 20e-9, 0.03
 CONNECTION_DURATION_S, _READ_DURATION_S = 200e-6, 40e-6  # Estimates of the event loop's own work.
+MIN_DIRECT_BYTES = round(_READ_DURATION_S / _AUTHENTICATED_BYTE_DURATION_S)
 _MAX_READ_DURATION_S = 0.005  # A longer read has included a garbage collection, which its connection did not cause.
 _MAX_BURST_DURATION_S = 4 * _MAX_READ_DURATION_S
 _TIMER_RESOLUTION_S = 0.001
@@ -125,6 +126,7 @@ class LimitedConnection(asyncio.BufferedProtocol):
         self._request_duration_s = CONNECTION_DURATION_S  # The CPU time since the previous answer.
         self._unparsed_data = b""  # While there is any, the transport is paused.
         self._is_paused_by_protocol = self._is_paused = self._is_refunded = False
+        self._direct_reader: Callable[[memoryview], bool] | None = None
         self._is_expensive = False  # Reads are then small, so that `_MAX_READ_DURATION_S` covers their whole cost.
 
     def connection_made(self, transport: asyncio.BaseTransport) -> None:
@@ -143,7 +145,10 @@ class LimitedConnection(asyncio.BufferedProtocol):
         return buffer if has_large_reads else buffer[:_UNAUTHENTICATED_READ_BYTES]
 
     def buffer_updated(self, size_bytes: int) -> None:
-        self.data_received(self._budgets.read_buffer[:size_bytes].tobytes())
+        data = self._budgets.read_buffer[:size_bytes]
+        is_cheap = size_bytes >= MIN_DIRECT_BYTES and self._state is _AUTHENTICATED and not self._unparsed_data
+        if not (is_cheap and self._direct_reader is not None and self._direct_reader(data)):
+            self.data_received(data.tobytes())
 
     def data_received(self, data: bytes) -> None:
         self._unparsed_data += data
@@ -190,6 +195,10 @@ class LimitedConnection(asyncio.BufferedProtocol):
             self.transport.set_protocol(self._protocol)
             self._protocol = None
 
+    def set_direct_reader(self, reader: Callable[[memoryview], bool] | None) -> None:
+        """Without TLS, offer `reader` each large read first. It accepts those whose bytes pay for their parsing."""
+        self._direct_reader = None if self._is_buffered else reader
+
     def record_work(self, duration_s: float) -> None:
         """Charge CPU time that unauthenticated input has caused."""
         self._cpu_budget.record_work(duration_s)
@@ -211,7 +220,7 @@ class LimitedConnection(asyncio.BufferedProtocol):
             self._budgets.add_memory(self, size_bytes)
 
     def _leave_budgets(self) -> None:
-        self._state, self._unparsed_data = _CLOSED, b""
+        self._state, self._unparsed_data, self._direct_reader = _CLOSED, b"", None
         self._budgets.release_memory(self)
         self._cpu_budget.remove_waiter(self._parse_data)
 

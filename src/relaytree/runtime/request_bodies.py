@@ -9,23 +9,40 @@ import contextlib
 from collections.abc import Callable
 from typing import Any, cast
 
-from aiohttp import StreamReader, hdrs, web
+from aiohttp import StreamReader, hdrs, http_parser, web
 from aiohttp.http_exceptions import BadHttpMessage, HttpProcessingError
 
+from relaytree.runtime.chunked_bodies import ChunkDecoder
 from relaytree.runtime.input_limits import LIMITS_KEY, InputState, LimitedConnection
 
 MAX_HEADERS_BYTES = 32 << 10  # aiohttp limits only each line and their number, which allows 1 MiB.
 _REQUEST_DURATION_S = 0.0002  # An estimate for routing and answering.
+_MIN_DIRECT_CHUNK_BYTES = 128  # On average. Smaller chunks count toward the connection's CPU budget.
+# The other parser ends a chunk before its line end.
+_IS_PARSER_COMPILED = http_parser.HttpRequestParser is not vars(http_parser)["HttpRequestParserPy"]
 _PUBLISHER_PATH_PREFIX = "/v1/channels/"
+
+
+class _ChunkedBody(StreamReader):
+    __slots__ = ()
+
+    def begin_http_chunk_receiving(self) -> None:
+        super().begin_http_chunk_receiving()
+        cast(_ReportingParser, self._protocol._parser).has_ended_chunk = False
+
+    def end_http_chunk_receiving(self) -> None:
+        super().end_http_chunk_receiving()
+        cast(_ReportingParser, self._protocol._parser).has_ended_chunk = True
 
 
 class _BodyFeeder:
     """Waking the handler's task for each chunk would resume every coroutine of the server's middleware."""
 
-    __slots__ = ("_body", "_is_scheduled", "_loop", "_receive_chunk", "result")
+    __slots__ = ("_body", "_is_scheduled", "_loop", "_parser", "_receive_chunk", "result")
 
-    def __init__(self, body: StreamReader, receive_chunk: Callable[[bytes], bool]) -> None:
-        self._body, self._receive_chunk, self._loop = body, receive_chunk, asyncio.get_running_loop()
+    def __init__(self, parser: "_ReportingParser", body: StreamReader, receive_chunk: Callable[[bytes], bool]) -> None:
+        self._parser, self._body, self._receive_chunk = parser, body, receive_chunk
+        self._loop = asyncio.get_running_loop()
         self.result: asyncio.Future[bool] = self._loop.create_future()
         self._is_scheduled = False
 
@@ -43,9 +60,27 @@ class _BodyFeeder:
                 self.result.set_result(True)
             elif self._body.at_eof():
                 self.result.set_result(False)
-        except Exception as error:  # The handler raises it.
-            if not self.result.done():
-                self.result.set_exception(error)
+            elif not self._is_scheduled and self._parser.decoder is None:  # No pause has left data in the parser.
+                self._parser.start_decoder()
+        except Exception as error:
+            self._fail_handler(error)
+
+    def read_directly(self, data: memoryview) -> bool:
+        """Return whether the socket's `data` has been passed on, which requires that no earlier data waits."""
+        if (decoder := self._parser.decoder) is None or self._is_scheduled or self.result.done():
+            return False
+        if (result := decoder.decode_data(data, len(data) // _MIN_DIRECT_CHUNK_BYTES)) is None:
+            return False
+        try:
+            if result[0] and not self._receive_chunk(result[0]):
+                self.result.set_result(True)
+        except Exception as error:
+            self._fail_handler(error)
+        return True
+
+    def _fail_handler(self, error: Exception) -> None:
+        if not self.result.done():
+            self.result.set_exception(error)
 
 
 class _ReportingParser:
@@ -54,14 +89,20 @@ class _ReportingParser:
         self._body: StreamReader | None = None  # Of the latest request.
         self.published_body: StreamReader | None = None  # The same, if that request is a publisher's.
         self.feeder: _BodyFeeder | None = None
+        self.decoder: ChunkDecoder | None = None  # While it is set, `_parser` is between two chunks of `_body`.
+        self.has_ended_chunk = self._has_ended_line = False  # With the latest callback, and with the latest data.
         self._is_connection_lost = False
         self._headers_size_bytes = 0  # Of the incomplete request.
         for name in dir(parser):  # `__getattr__` would slow every access to an attribute.
             if not name.startswith("_") and not hasattr(self, name):
                 setattr(self, name, getattr(parser, name))
 
+    def start_decoder(self) -> None:
+        if self.has_ended_chunk and self._has_ended_line and self._body is not None and not self._body.is_eof():
+            self.decoder = ChunkDecoder()
+
     def pause_reading(self) -> None:
-        if not self._is_connection_lost:
+        if not self._is_connection_lost and self.decoder is None:
             self._parser.pause_reading()
 
     def parse_remaining_data(self) -> None:
@@ -74,6 +115,13 @@ class _ReportingParser:
     def feed_data(self, data: bytes) -> Any:
         if self.feeder is not None:
             self.feeder.schedule_read()
+        if data and self.decoder is not None and self._body is not None:
+            payload, data = cast(tuple[bytes, bytes], self.decoder.decode_data(data))
+            self._body.feed_data(payload)
+            if not data:
+                return (), False, b""
+            self.decoder = None
+        self._has_ended_line = data.endswith(b"\n") if data else self._has_ended_line
         is_in_headers = self._body is None or self._body.is_eof()
         try:
             result = messages, _, _ = self._parser.feed_data(data)
@@ -88,7 +136,7 @@ class _ReportingParser:
         if self._headers_size_bytes > MAX_HEADERS_BYTES:
             raise BadHttpMessage(f"the request line and the headers exceed {MAX_HEADERS_BYTES} bytes")
         if messages:
-            message, self._body = messages[-1]
+            (message, self._body), self.has_ended_chunk = messages[-1], False
             is_upload = message.method in (hdrs.METH_PUT, hdrs.METH_POST)
             self.published_body = self._body if is_upload and message.path.startswith(_PUBLISHER_PATH_PREFIX) else None
         return result
@@ -153,12 +201,19 @@ class _DrainingRequestHandler(web.RequestHandler):
 async def feed_request_body(request: web.Request, receive_chunk: Callable[[bytes], bool]) -> bool:
     """Pass on the chunks of the body as they arrive. Return True once `receive_chunk` has not, and False at the end."""
     parser = cast(_ReportingParser, request.protocol._parser)
-    parser.feeder = feeder = _BodyFeeder(request.content, receive_chunk)
+    parser.feeder = feeder = _BodyFeeder(parser, request.content, receive_chunk)
+    connection: LimitedConnection | None = request.get_extra_info(LIMITS_KEY)
+    is_plain_chunked = hdrs.TRANSFER_ENCODING in request.headers and hdrs.CONTENT_ENCODING not in request.headers
+    if is_plain_chunked and _IS_PARSER_COMPILED and connection is not None:
+        request.content.__class__ = _ChunkedBody
+        connection.set_direct_reader(feeder.read_directly)
     try:
         feeder.read_body()
         return await feeder.result
     finally:
         parser.feeder = None
+        if connection is not None:
+            connection.set_direct_reader(None)
 
 
 def report_body_errors(protocol: Any) -> asyncio.Protocol:

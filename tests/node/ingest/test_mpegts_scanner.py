@@ -2,7 +2,9 @@
 
 import contextlib
 import itertools
+import random
 
+import pytest
 from hypothesis import given, settings
 from hypothesis import strategies as st
 
@@ -10,6 +12,7 @@ from relaytree.model.errors import InputError
 from relaytree.node.ingest.mpegts import TransportStreamSegmenter
 from relaytree.node.ingest.mpegts_packets import (
     PACKET_SIZE,
+    add_to_counter,
     get_payload,
     has_clock_reference,
     has_random_access_indicator,
@@ -18,7 +21,18 @@ from relaytree.node.ingest.mpegts_packets import (
     split_packets,
 )
 from relaytree.node.ingest.mpegts_scanner import NO_TIME, PID_COUNT, find_next_event, is_synchronized
-from tests.node.ingest.test_mpegts import AUDIO, KEYFRAME, PICTURE, TABLES
+from relaytree.node.ingest.mpegts_tables import TableVersions
+from tests.node.ingest.test_mpegts import (
+    AUDIO,
+    CONTINUATION,
+    H264,
+    KEYFRAME,
+    PICTURE,
+    TABLES,
+    VIDEO_PID,
+    create_packet,
+    create_tables,
+)
 
 IS_TABLE_PID = bytes(pid in (0, 0x1000) for pid in range(PID_COUNT))
 
@@ -93,3 +107,47 @@ def test_arbitrary_bytes_give_whole_packets_or_an_input_error(chunks: list[bytes
         segments += segmenter.close_stream()
     packets = [packet for segment in segments for packet in split_packets(segment.payload)]
     assert all(len(packet) == PACKET_SIZE and packet[0] == 0x47 for packet in packets)
+
+
+def create_picture(units: bytes, ticks: int, flags: int = 0x10) -> bytes:
+    """It has a PTS, and with `flags` 0x10 a PCR."""
+    timestamp = (0x21_0001_0001 | ticks >> 15 << 17 | (ticks & 0x7FFF) << 1).to_bytes(5)
+    header = b"\x47\x41\x00\x30\x07" + bytes([flags]) + (ticks << 15).to_bytes(6)
+    return (header + b"\0\0\1\xe0\0\0\x80\x80\5" + timestamp + b"\0\0\1\x09\xf0" + units).ljust(PACKET_SIZE, b"\xff")
+
+
+@pytest.mark.parametrize("seed", range(40))
+def test_steady_chunks_give_the_same_segments_and_health_as_the_interpreted_pass(monkeypatch, seed: int) -> None:
+    generator, now_s, steady_count = random.Random(seed), 0.0, 0
+    key_units, other_tables = b"\0\0\1\x67sps\0\0\1\x68pps\0\0\1\x65\x88", create_tables([(H264, VIDEO_PID)])
+    rare_units = [b"\0\0\1\x65\x88", b"\0\0\1\x68new\0\0\1\x41\x9a", b"\0\0\1\x06sei", b"\0\0\1\x41\x88\0\0\1\x67x"]
+    steady, interpreted = (TransportStreamSegmenter(lambda: now_s, TableVersions(16 * (seed < 3))) for _ in range(2))
+    monkeypatch.setattr(interpreted, "_allow_steady_chunks", lambda _video: None)
+    take_chunk = steady._take_steady_chunk
+
+    def count_chunk(*arguments) -> bool:
+        nonlocal steady_count
+        steady_count += (is_taken := take_chunk(*arguments))
+        return is_taken
+
+    monkeypatch.setattr(steady, "_take_steady_chunk", count_chunk)
+    for number in range(1500):
+        tables = b"".join(add_to_counter(packet, number % 16) for packet in split_packets(TABLES))
+        picture = create_picture(b"\0\0\1\x41\x9a", 3600 * number, generator.choices([0, 0x10, 0x50], [30, 30, 1])[0])
+        choices = {
+            picture + CONTINUATION: 300,
+            CONTINUATION: 40,
+            AUDIO: 40,
+            tables: 40,
+            tables + create_picture(key_units, 3600 * number) + CONTINUATION: 6 * (number < 600 or seed % 3 > 0),
+            create_picture(generator.choice(rare_units), 3600 * number): 2 * (number > 500),
+            create_packet(VIDEO_PID, b"", is_random_access=True): 1,
+            other_tables: 0.3 * (number > 1000),
+            picture[:100]: 0.3,
+        }
+        chunk = b"".join(generator.choices(list(choices), list(choices.values()), k=generator.choice([1, 1, 2, 3])))
+        now_s += generator.choices([0.04, 0.5, 3, 7], [500, 5, 1, 1])[0]
+        assert steady.parse_chunk(chunk) == interpreted.parse_chunk(chunk)
+        if generator.random() < 0.5:
+            assert steady.close_segment() == interpreted.close_segment()
+    assert steady.get_health_counts() == interpreted.get_health_counts() and steady_count > 50

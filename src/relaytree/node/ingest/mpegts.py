@@ -10,6 +10,7 @@ the wrong pictures.
 import math
 import time
 from collections.abc import Callable, Iterable
+from typing import Any
 
 import msgspec
 
@@ -23,8 +24,17 @@ from relaytree.node.ingest.mpegts_packets import (
     read_pid,
     split_packets,
 )
-from relaytree.node.ingest.mpegts_programs import START_TIMEOUT_S, ProgramMap, Stream
-from relaytree.node.ingest.mpegts_scanner import NO_TIME, PID_COUNT, find_next_event, is_synchronized
+from relaytree.node.ingest.mpegts_programs import SILENCE_TIMEOUT_S, START_TIMEOUT_S, ProgramMap, Stream
+from relaytree.node.ingest.mpegts_scanner import (
+    NO_PID,
+    NO_TIME,
+    NOT_STEADY,
+    PID_COUNT,
+    find_next_event,
+    is_synchronized,
+    scan_steady_chunk,
+)
+from relaytree.node.ingest.mpegts_stream_types import StreamKind
 from relaytree.node.ingest.mpegts_tables import TableVersions
 
 NULL_PACKET = b"\x47\x1f\xff\x10" + b"\xff" * (PACKET_SIZE - 4)
@@ -35,6 +45,8 @@ _STREAM_PIDS = range(0x20, 0x1FFF)  # The others carry service information or pa
 _AUDIO_KEYFRAME_INTERVAL_S = 1.0
 # Video with a longer interval between its timestamps, such as the slides of a radio channel, is not expected to flow.
 _MAX_MOTION_INTERVAL_S = 0.25
+# The `ProgramMap` sees a picture at least this often, so the chunks that bypass it look like no outage.
+_MAX_STEADY_DURATION_S = 1.0
 
 
 class Segment(msgspec.Struct, frozen=True, gc=False):
@@ -69,6 +81,10 @@ class TransportStreamSegmenter:
         self._clock_reference_s: float | None = None
         self._inserted_counts: dict[int, int] = {}  # The packets with repeated parameter sets, by PID.
         self._segments: list[Segment] = []
+        # Until then `scan_steady_chunk` may take chunks, with these last arguments.
+        self._steady_end_s = -math.inf
+        self._steady_picture_time_s: float | None = None  # Of the latest one that the `ProgramMap` has not seen.
+        self._steady_arguments: tuple[Any, ...] = ()
 
     @property
     def has_open_segment(self) -> bool:
@@ -80,15 +96,20 @@ class TransportStreamSegmenter:
 
     def parse_chunk(self, chunk: bytes) -> list[Segment]:
         """Return the segments that `chunk` completes. Raise `InputError` if no player could use the input."""
-        self._segments = []
+        self._segments, now_s = [], self._get_time_s()
+        if now_s < self._steady_end_s and self._take_steady_chunk(chunk, now_s):
+            return self._segments
+        if self._steady_picture_time_s is not None and self._reference is not None:
+            self._programs.record_unit_start(self._reference, b"", self._steady_picture_time_s)
+        self._steady_end_s, self._steady_picture_time_s = -math.inf, None
         if packets := chunk if self._reader.is_aligned and is_synchronized(chunk) else self._reader.read_packets(chunk):
-            now_s = self._get_time_s()
             check_packets(self.health.state_bytes, packets, now_s)
             if self._table_deadline_s == math.inf:
                 self._table_deadline_s = now_s + START_TIMEOUT_S
             self._parse_packets(self._unclassified_packets + packets, now_s, can_wait=True)
-            if self._reference is not None and not self._reference.detector.has_had_parameters:
+            if self._reference is not None:
                 self._reference.detector.check_parameters(self._reference.pid, now_s)
+                self._allow_steady_chunks(self._reference)
         return self._segments
 
     def close_segment(self) -> list[Segment]:
@@ -102,6 +123,43 @@ class TransportStreamSegmenter:
     def close_stream(self) -> list[Segment]:
         self._reader.check_end()
         return self.close_segment()
+
+    def _allow_steady_chunks(self, video: Stream) -> None:
+        """They require one program, whose one video is the reference stream and has begun."""
+        tables, streams = self._programs.tables, self._programs.media_streams
+        if (
+            self._reader.is_aligned
+            and not self._unclassified_packets
+            and self._has_keyframe_by_pid.get(video.pid)
+            and len(tables) == 2
+            and video.is_video
+            and streams[:1] == [video]
+            and all(stream.kind is StreamKind.AUDIO for stream in streams[1:])
+        ):
+            unit_kinds, end_time_s = video.detector.get_plain_picture_rule()
+            self._steady_end_s = min(end_time_s, video.expiry_s - SILENCE_TIMEOUT_S + _MAX_STEADY_DURATION_S)
+            pids = video.pid, NO_PID if self._clock_pid is None else self._clock_pid
+            packets = tables[0].latest_packet, tables[video.pmt_pid].latest_packet
+            self._steady_arguments = self.health.state_bytes, self._is_table_pid, unit_kinds, *pids, *packets
+
+    def _take_steady_chunk(self, chunk: bytes, now_s: float) -> bool:
+        """Return whether `chunk` has had the effect of `_parse_packets` at a third of the cost."""
+        if self._size_bytes + len(chunk) > MAX_SEGMENT_SIZE_BYTES or not chunk:
+            return False
+        offset, decoding_time, earlier_reference, reference = scan_steady_chunk(chunk, now_s, *self._steady_arguments)
+        if offset == NOT_STEADY:
+            return False
+        if offset:
+            self._append_packets(chunk[:offset])
+            if earlier_reference != NO_TIME:
+                self._clock_reference_s = earlier_reference / TICKS_PER_S
+        if decoding_time != NO_TIME and self._reference is not None:
+            self._start_picture(self._reference, decoding_time, False, now_s)
+            self._append_packets(chunk[offset:])
+            self._steady_picture_time_s = now_s
+            if reference != NO_TIME:
+                self._clock_reference_s = reference / TICKS_PER_S
+        return True
 
     def _parse_packets(self, packets: bytes, now_s: float, can_wait: bool) -> None:
         """The packets from `start` to `offset` belong to the open segment. They are not copied until it changes."""

@@ -16,6 +16,7 @@ from relaytree.node.ingest.mpegts_packets import (
     read_pid,
 )
 from relaytree.node.ingest.mpegts_parameter_sets import ParameterSets, insert_parameter_sets
+from relaytree.node.ingest.mpegts_scanner import NEUTRAL_UNIT, OTHER_UNIT, PLAIN_PICTURE_UNIT
 from relaytree.node.ingest.mpegts_stream_types import AV1_CODEC
 
 # After this long without a keyframe, a stream is taken to mark none. It exceeds x264's default interval of 250
@@ -36,15 +37,25 @@ class _Syntax(NamedTuple):
     delimiter: re.Pattern[bytes]  # A whole access unit delimiter, which precedes the parameter sets.
     parameter_sets: list[re.Pattern[bytes]]  # The whole units of each type.
     random_access: re.Pattern[bytes]  # `parameters`, `refresh` or one of `parameter_sets`. Most pictures have none.
+    unit_kinds: bytes  # For `scan_steady_chunk`.
 
 
 _NEVER = rb"(?!)"
 
 
 def _compile_syntax(
-    *patterns: bytes, delimiter: bytes = _NEVER, parameter_sets: tuple[bytes, ...] = (), unit_end: bytes = b""
+    *patterns: bytes,
+    delimiter: bytes = _NEVER,
+    parameter_sets: tuple[bytes, ...] = (),
+    unit_end: bytes = b"",
+    is_type_in_first_byte: bool = False,
 ) -> _Syntax:
     """A parameter set lasts until a start code prefix that `unit_end` follows."""
+
+    def classify_unit(unit: bytes) -> int:
+        if not is_type_in_first_byte or random_access.match(unit):
+            return OTHER_UNIT
+        return PLAIN_PICTURE_UNIT if picture.match(unit) else NEUTRAL_UNIT
 
     def compile_unit(pattern: bytes, prefix: bytes = b"", suffix: bytes = b"") -> re.Pattern[bytes]:
         return re.compile(rb"%b\x00\x00\x01(?:%b)%b" % (prefix, pattern, suffix), re.DOTALL)
@@ -53,7 +64,8 @@ def _compile_syntax(
     units = [compile_unit(start, suffix=rb".*?(?=\x00\x00\x01%b|\Z)" % unit_end) for start in parameter_sets]
     random_access = compile_unit(b"|".join((patterns[0], patterns[2], *parameter_sets)))
     delimiter_unit = compile_unit(delimiter, prefix=rb"\x00*")
-    return _Syntax(parameters, picture, refresh, recovery, delimiter_unit, units, random_access)
+    unit_kinds = bytes(classify_unit(bytes([0, 0, 1, first_byte, 0, 0])) for first_byte in range(256))
+    return _Syntax(parameters, picture, refresh, recovery, delimiter_unit, units, random_access, unit_kinds)
 
 
 _UNKNOWN_SYNTAX = _compile_syntax(*[_NEVER] * 4)
@@ -65,6 +77,7 @@ _MPEG2_SYNTAX = _compile_syntax(
     rb"\x00.[\x08-\x0f\x48-\x4f\x88-\x8f\xc8-\xcf]",
     parameter_sets=(rb"\xb3",),
     unit_end=rb"[\x00\xb2\xb8]",
+    is_type_in_first_byte=True,
 )
 _SYNTAX_BY_CODEC = {
     0x01: _MPEG2_SYNTAX,
@@ -86,6 +99,7 @@ _SYNTAX_BY_CODEC = {
         rb"[\x21\x41\x61][\x88\xb0-\xbf]|\x06\x06",
         delimiter=rb"\x09.",
         parameter_sets=(rb"[\x27\x47\x67]", rb"[\x28\x48\x68]"),
+        is_type_in_first_byte=True,
     ),
     # H.265
     0x24: _compile_syntax(
@@ -95,6 +109,7 @@ _SYNTAX_BY_CODEC = {
         rb"\x4e\x01\x06",
         delimiter=rb"\x46..",
         parameter_sets=(rb"\x40", rb"\x42", rb"\x44"),
+        is_type_in_first_byte=True,
     ),
     # H.266
     0x33: _compile_syntax(
@@ -184,6 +199,12 @@ class KeyframeDetector:
         if now_s <= self._keyframe_time_s + MAX_KEYFRAME_INTERVAL_S:
             return False
         return has_parameters or not is_readable or bool(syntax.recovery.search(headers))
+
+    def get_plain_picture_rule(self) -> tuple[bytes, float]:
+        """Return the `unit_kinds` of pictures that are no keyframes and change no state, and until when that holds."""
+        is_settled = self.has_had_parameters and not (self._had_indicator or self._is_announced or self._is_in_keyframe)
+        end_time_s = self._keyframe_time_s + MAX_KEYFRAME_INTERVAL_S if is_settled else -math.inf
+        return (self._syntax or _UNKNOWN_SYNTAX).unit_kinds, end_time_s
 
     def check_parameters(self, pid: int, now_s: float) -> None:
         """Raise `InputError` if no player could ever decode the video."""

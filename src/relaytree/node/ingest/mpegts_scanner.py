@@ -1,18 +1,23 @@
 """The compiled pass over every packet header. Only the few packets that start or announce something reach Python."""
 
+from typing import Any
+
 from relaytree.jit.integers import read_integer
 from relaytree.jit.kernels import compile_function, compile_kernel
+from relaytree.node.ingest.mpegts_health import count_errors
 from relaytree.node.ingest.mpegts_packets import PACKET_SIZE
 
 PID_COUNT = 1 << 13
-NO_TIME = -1
+NO_TIME = NO_PID = NOT_STEADY = -1
+# What the byte after a start code prefix announces, in the first packet of a picture.
+OTHER_UNIT, NEUTRAL_UNIT, PLAIN_PICTURE_UNIT = range(3)
 _SYNC_BYTE = 0x47
 _MIN_TIMED_PES_SIZE = 19  # A PES header with a PTS and a DTS.
 _BYTES = "Buffer(uint8, 1, 'C', readonly=True)"
 
 
-@compile_kernel(f"boolean({_BYTES})")
-def is_synchronized(data: bytes) -> bool:
+@compile_function
+def _is_synchronized(data: bytes) -> bool:
     """Return whether `data` consists of whole packets."""
     for offset in range(0, len(data), PACKET_SIZE):
         if data[offset] != _SYNC_BYTE:
@@ -32,8 +37,8 @@ def _read_decoding_time(packets: bytes, start: int) -> int:
     return bits >> 3 & 0x1_C000_0000 | bits >> 2 & 0x3FFF_8000 | bits >> 1 & 0x7FFF
 
 
-@compile_kernel(f"UniTuple(int64, 4)({_BYTES}, int64, {_BYTES})")
-def find_next_event(packets: bytes, offset: int, is_table_pid: bytes) -> tuple[int, int, int, int]:
+@compile_function
+def _find_next_event(packets: bytes, offset: int, is_table_pid: bytes) -> tuple[int, int, int, int]:
     """Find the next packet with a table, a unit start, a PCR or a random access indicator.
 
     Return its offset, its PID, its PCR and the decoding time of its PES packet, in ticks of 90 kHz or `NO_TIME`.
@@ -46,3 +51,89 @@ def find_next_event(packets: bytes, offset: int, is_table_pid: bytes) -> tuple[i
             clock_reference = read_integer(packets, start + 6, 5) >> 7 if field_flags & 0x10 else NO_TIME
             return start, pid, clock_reference, _read_decoding_time(packets, start) if is_unit_start else NO_TIME
     return len(packets), 0, NO_TIME, NO_TIME
+
+
+is_synchronized = compile_kernel(f"boolean({_BYTES})")(_is_synchronized)
+find_next_event = compile_kernel(f"UniTuple(int64, 4)({_BYTES}, int64, {_BYTES})")(_find_next_event)
+
+
+@compile_function
+def _is_repeated(packets: bytes, start: int, previous_packet: Any) -> bool:
+    """The continuity counters may differ."""
+    difference = 0
+    for index in range(PACKET_SIZE):
+        difference |= (packets[start + index] ^ previous_packet[index]) & (0xF0 if index == 3 else 0xFF)
+    return not difference
+
+
+@compile_function
+def _is_plain_picture(packets: bytes, start: int, unit_kinds: bytes) -> bool:
+    """Return whether the packet at `start`, which begins a PES packet, has such a picture and only neutral units."""
+    end, has_picture = start + PACKET_SIZE, False
+    for offset in range(start + 6 + packets[start + 4] if packets[start + 3] & 0x20 else start + 5, end - 3):
+        if packets[offset + 2] == 1 and not packets[offset + 1] and not packets[offset]:
+            kind = unit_kinds[packets[offset + 3]]
+            if kind == OTHER_UNIT:
+                return False
+            has_picture |= kind == PLAIN_PICTURE_UNIT and offset + 6 <= end
+    return has_picture
+
+
+@compile_kernel(
+    f"UniTuple(int64, 4)({_BYTES}, float64, uint8[::1], {_BYTES}, {_BYTES}, int64, int64, "
+    "Buffer(uint8, 1, 'C'), Buffer(uint8, 1, 'C'))"
+)
+def scan_steady_chunk(
+    chunk: bytes,
+    now_s: float,
+    health_bytes: Any,
+    is_table_pid: bytes,
+    unit_kinds: bytes,
+    video_pid: int,
+    clock_pid: int,
+    pat_packet: Any,
+    pmt_packet: Any,
+) -> tuple[int, int, int, int]:
+    """Take whole packets that need no decision: repeated tables, other streams, and at most one plain picture.
+
+    Return the offset of that picture or `len(chunk)`, its decoding time, and the last PCRs before it and from it on.
+    Count the errors, and advance the continuity counters of the two table packets. Otherwise change nothing, and
+    return the offset `NOT_STEADY`.
+    """
+    failure = NOT_STEADY, NO_TIME, NO_TIME, NO_TIME
+    if not _is_synchronized(chunk):
+        return failure
+    picture_offset, picture_time, earlier_reference, later_reference = len(chunk), NO_TIME, NO_TIME, NO_TIME
+    offset, pat_flags, pmt_flags = -PACKET_SIZE, pat_packet[3], pmt_packet[3]
+    while True:
+        offset, pid, clock_reference, decoding_time = _find_next_event(chunk, offset + PACKET_SIZE, is_table_pid)
+        if offset == len(chunk):
+            break
+        if is_table_pid[pid]:
+            if not _is_repeated(chunk, offset, pmt_packet if pid else pat_packet):
+                return failure
+            if pid:
+                pmt_flags = chunk[offset + 3]
+            else:
+                pat_flags = chunk[offset + 3]
+        elif pid == video_pid:
+            if chunk[offset + 3] & 0x20 and chunk[offset + 4] and chunk[offset + 5] & 0x40:  # random_access_indicator
+                return failure
+            if chunk[offset + 1] & 0x40:
+                if (
+                    picture_time != NO_TIME
+                    or decoding_time == NO_TIME
+                    or not _is_plain_picture(chunk, offset, unit_kinds)
+                ):
+                    return failure
+                picture_offset, picture_time = offset, decoding_time
+        if clock_reference != NO_TIME:
+            if clock_pid == NO_PID:
+                return failure
+            if pid == clock_pid and picture_time == NO_TIME:
+                earlier_reference = clock_reference
+            elif pid == clock_pid:
+                later_reference = clock_reference
+    pat_packet[3], pmt_packet[3] = pat_flags, pmt_flags
+    count_errors(health_bytes, chunk, now_s)
+    return picture_offset, picture_time, earlier_reference, later_reference

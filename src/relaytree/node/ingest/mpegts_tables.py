@@ -84,12 +84,14 @@ class Table:
         self._partial_data = b""  # From the start of an incomplete section.
         self._partial_packets: list[bytes] = []
         self._repeated_content: tuple[int, int, bytes] | None = None  # Of the latest packet, if it changed nothing.
-        self._counter = 0
+        # The latest packet, if a repetition would pass unchanged; otherwise its sync byte is 0. Whoever passes such a
+        # repetition without `add_packet` only has to store its continuity counter here.
+        self.latest_packet = bytearray(PACKET_SIZE)
         self._counter_offset = 0  # Added to continuity counters: inserted minus removed packets.
 
     def add_packet(self, packet: bytes) -> Section | None:
         """Return the last new or changed section that `packet` completes."""
-        self._counter, content = packet[3] & 0x0F, (packet[1], packet[3] & 0xF0, packet[4:])
+        self.latest_packet[:], content = packet, (packet[1], packet[3] & 0xF0, packet[4:])
         if content == self._repeated_content:
             return None
         self._completed_data, payload, was_partial = [], get_payload(packet), bool(self._partial_data)
@@ -105,6 +107,8 @@ class Table:
 
     def convert_packet(self, packet: bytes) -> bytes:
         """Return the output for the packet that `add_packet` has just received."""
+        if self._is_rewritten or self._counter_offset or self._repeated_content is None:
+            self.latest_packet[0] = 0
         if not self._is_rewritten or not packet[3] & 0x10:
             return add_to_counter(packet, self._counter_offset)
         self._counter_offset -= 1
@@ -119,11 +123,11 @@ class Table:
     def repeat_section(self, data: bytes) -> bytes:
         """Return new packets with a section. A copy of the source's could repeat an old clock reference."""
         packets = self._create_packets(data)
-        self._counter_offset += len(packets)
+        self._counter_offset, self.latest_packet[0] = self._counter_offset + len(packets), 0
         return b"".join(packets)
 
     def _create_packets(self, section: bytes) -> list[bytes]:
-        data, counter = b"\0" + section, self._counter + self._counter_offset + 1
+        data, counter = b"\0" + section, self.latest_packet[3] + self._counter_offset + 1
         payloads = (data[offset : offset + PAYLOAD_SIZE] for offset in range(0, len(data), PAYLOAD_SIZE))
         return [
             create_packet(self.pid, counter + index, payload.ljust(PAYLOAD_SIZE, _STUFFING_BYTE), is_start=not index)
