@@ -23,7 +23,8 @@ class ChunkDecoder:
         The rest begins at the last chunk, an extension, a split size line or an error. With a `max_chunk_count`,
         return None and consume nothing if `data` has more chunks or a rest.
         """
-        parts, offset, size, remaining_bytes, rest = [], 0, len(data), self._remaining_bytes, b""
+        parts: list[bytes | memoryview] = []
+        offset, size, remaining_bytes, rest = 0, len(data), self._remaining_bytes, b""
         while offset < size:
             if not remaining_bytes:
                 if (match := _match_size_line(data, offset)) is None or 0 <= max_chunk_count <= len(parts):

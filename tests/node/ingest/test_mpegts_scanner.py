@@ -139,7 +139,8 @@ def test_steady_chunks_give_the_same_segments_and_health_as_the_interpreted_pass
             CONTINUATION: 40,
             AUDIO: 40,
             tables: 40,
-            tables + create_picture(key_units, 3600 * number) + CONTINUATION: 6 * (number < 600 or seed % 3 > 0),
+            tables * (seed % 2) + create_picture(key_units, 3600 * number) + CONTINUATION: 6
+            * (number < 600 or seed % 3 > 0),
             create_picture(generator.choice(rare_units), 3600 * number): 2 * (number > 500),
             create_packet(VIDEO_PID, b"", is_random_access=True): 1,
             other_tables: 0.3 * (number > 1000),

@@ -26,9 +26,9 @@ from relaytree.node.ingest.mpegts_packets import (
 )
 from relaytree.node.ingest.mpegts_programs import SILENCE_TIMEOUT_S, START_TIMEOUT_S, ProgramMap, Stream
 from relaytree.node.ingest.mpegts_scanner import (
+    NO_OFFSET,
     NO_PID,
     NO_TIME,
-    NOT_STEADY,
     PID_COUNT,
     find_next_event,
     is_synchronized,
@@ -146,15 +146,21 @@ class TransportStreamSegmenter:
         """Return whether `chunk` has had the effect of `_parse_packets` at a third of the cost."""
         if self._size_bytes + len(chunk) > MAX_SEGMENT_SIZE_BYTES or not chunk:
             return False
-        offset, decoding_time, earlier_reference, reference = scan_steady_chunk(chunk, now_s, *self._steady_arguments)
-        if offset == NOT_STEADY:
+        offset, decoding_time, earlier_reference, reference, pat_offset, pmt_offset = scan_steady_chunk(
+            chunk, now_s, *self._steady_arguments
+        )
+        if offset == NO_OFFSET or (video := self._reference) is None:
             return False
+        if pat_offset != NO_OFFSET:
+            chunk = self._programs.tables[0].convert_repetition(chunk, pat_offset)
+        if pmt_offset != NO_OFFSET:
+            chunk = self._programs.tables[video.pmt_pid].convert_repetition(chunk, pmt_offset)
         if offset:
             self._append_packets(chunk[:offset])
             if earlier_reference != NO_TIME:
                 self._clock_reference_s = earlier_reference / TICKS_PER_S
-        if decoding_time != NO_TIME and self._reference is not None:
-            self._start_picture(self._reference, decoding_time, False, now_s)
+        if decoding_time != NO_TIME:
+            self._start_picture(video, decoding_time, False, now_s)
             self._append_packets(chunk[offset:])
             self._steady_picture_time_s = now_s
             if reference != NO_TIME:

@@ -8,7 +8,7 @@ from relaytree.node.ingest.mpegts_health import count_errors
 from relaytree.node.ingest.mpegts_packets import PACKET_SIZE
 
 PID_COUNT = 1 << 13
-NO_TIME = NO_PID = NOT_STEADY = -1
+NO_TIME = NO_PID = NO_OFFSET = -1
 # What the byte after a start code prefix announces, in the first packet of a picture.
 OTHER_UNIT, NEUTRAL_UNIT, PLAIN_PICTURE_UNIT = range(3)
 _SYNC_BYTE = 0x47
@@ -80,7 +80,7 @@ def _is_plain_picture(packets: bytes, start: int, unit_kinds: bytes) -> bool:
 
 
 @compile_kernel(
-    f"UniTuple(int64, 4)({_BYTES}, float64, uint8[::1], {_BYTES}, {_BYTES}, int64, int64, "
+    f"UniTuple(int64, 6)({_BYTES}, float64, uint8[::1], {_BYTES}, {_BYTES}, int64, int64, "
     "Buffer(uint8, 1, 'C'), Buffer(uint8, 1, 'C'))"
 )
 def scan_steady_chunk(
@@ -93,29 +93,30 @@ def scan_steady_chunk(
     clock_pid: int,
     pat_packet: Any,
     pmt_packet: Any,
-) -> tuple[int, int, int, int]:
-    """Take whole packets that need no decision: repeated tables, other streams, and at most one plain picture.
+) -> tuple[int, int, int, int, int, int]:
+    """Take whole packets that need no decision: other streams, and at most one each of a plain picture, PAT and PMT.
 
-    Return the offset of that picture or `len(chunk)`, its decoding time, and the last PCRs before it and from it on.
-    Count the errors, and advance the continuity counters of the two table packets. Otherwise change nothing, and
-    return the offset `NOT_STEADY`.
+    Return the offset of that picture or `len(chunk)`, its decoding time, the last PCRs before it and from it on, and
+    the offsets of the two tables or `NO_OFFSET`. Count the errors, and advance the continuity counters of `pat_packet`
+    and `pmt_packet`, which the tables must repeat. Otherwise change nothing, and return `NO_OFFSET` for the picture.
     """
-    failure = NOT_STEADY, NO_TIME, NO_TIME, NO_TIME
+    failure = NO_OFFSET, NO_TIME, NO_TIME, NO_TIME, NO_OFFSET, NO_OFFSET
     if not _is_synchronized(chunk):
         return failure
     picture_offset, picture_time, earlier_reference, later_reference = len(chunk), NO_TIME, NO_TIME, NO_TIME
-    offset, pat_flags, pmt_flags = -PACKET_SIZE, pat_packet[3], pmt_packet[3]
+    offset, pat_offset, pmt_offset = -PACKET_SIZE, NO_OFFSET, NO_OFFSET
     while True:
         offset, pid, clock_reference, decoding_time = _find_next_event(chunk, offset + PACKET_SIZE, is_table_pid)
         if offset == len(chunk):
             break
         if is_table_pid[pid]:
-            if not _is_repeated(chunk, offset, pmt_packet if pid else pat_packet):
+            is_second = (pmt_offset if pid else pat_offset) != NO_OFFSET
+            if is_second or not _is_repeated(chunk, offset, pmt_packet if pid else pat_packet):
                 return failure
             if pid:
-                pmt_flags = chunk[offset + 3]
+                pmt_offset = offset
             else:
-                pat_flags = chunk[offset + 3]
+                pat_offset = offset
         elif pid == video_pid:
             if chunk[offset + 3] & 0x20 and chunk[offset + 4] and chunk[offset + 5] & 0x40:  # random_access_indicator
                 return failure
@@ -134,6 +135,9 @@ def scan_steady_chunk(
                 earlier_reference = clock_reference
             elif pid == clock_pid:
                 later_reference = clock_reference
-    pat_packet[3], pmt_packet[3] = pat_flags, pmt_flags
+    if pat_offset != NO_OFFSET:
+        pat_packet[3] = chunk[pat_offset + 3]
+    if pmt_offset != NO_OFFSET:
+        pmt_packet[3] = chunk[pmt_offset + 3]
     count_errors(health_bytes, chunk, now_s)
-    return picture_offset, picture_time, earlier_reference, later_reference
+    return picture_offset, picture_time, earlier_reference, later_reference, pat_offset, pmt_offset

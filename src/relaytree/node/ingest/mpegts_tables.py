@@ -84,8 +84,8 @@ class Table:
         self._partial_data = b""  # From the start of an incomplete section.
         self._partial_packets: list[bytes] = []
         self._repeated_content: tuple[int, int, bytes] | None = None  # Of the latest packet, if it changed nothing.
-        # The latest packet, if a repetition would pass unchanged; otherwise its sync byte is 0. Whoever passes such a
-        # repetition without `add_packet` only has to store its continuity counter here.
+        # Its sync byte is 0 unless a repetition would change nothing. For such a repetition, storing its continuity
+        # counter here replaces `add_packet`, and `convert_repetition` replaces `convert_packet`.
         self.latest_packet = bytearray(PACKET_SIZE)
         self._counter_offset = 0  # Added to continuity counters: inserted minus removed packets.
 
@@ -107,7 +107,7 @@ class Table:
 
     def convert_packet(self, packet: bytes) -> bytes:
         """Return the output for the packet that `add_packet` has just received."""
-        if self._is_rewritten or self._counter_offset or self._repeated_content is None:
+        if self._is_rewritten or self._repeated_content is None:
             self.latest_packet[0] = 0
         if not self._is_rewritten or not packet[3] & 0x10:
             return add_to_counter(packet, self._counter_offset)
@@ -120,10 +120,17 @@ class Table:
         sections = (data for data in self._completed_data if len(data) >= _MIN_SECTION_SIZE)
         return output + b"".join(map(self.repeat_section, sections))
 
+    def convert_repetition(self, packets: bytes, offset: int) -> bytes:
+        """Return `packets` with the output for its packet at `offset`."""
+        if not self._counter_offset & 0x0F:
+            return packets
+        view, header = memoryview(packets), add_to_counter(packets[offset : offset + 4], self._counter_offset)
+        return b"".join((view[:offset], header, view[offset + 4 :]))
+
     def repeat_section(self, data: bytes) -> bytes:
         """Return new packets with a section. A copy of the source's could repeat an old clock reference."""
         packets = self._create_packets(data)
-        self._counter_offset, self.latest_packet[0] = self._counter_offset + len(packets), 0
+        self._counter_offset += len(packets)
         return b"".join(packets)
 
     def _create_packets(self, section: bytes) -> list[bytes]:

@@ -24,6 +24,7 @@ MIN_PREFAULT_BLOCK_COUNT = 8
 MIN_READ_SIZE = 64 << 10  # Above the size of a TLS record.
 # A block that is not reused within this time is surplus, or a slow consumer holds it. Its last view then unmaps it.
 MAX_IDLE_DURATION_S = REPLAY_DURATION_S + 0.5
+_MAX_RETENTION_S = 40.0  # Of a block with views. An origin's HLS history keeps each frame for five segments.
 _MAX_HUGE_PAGE_TIME_SHARE = 0.1  # Of one thread.
 
 
@@ -68,12 +69,14 @@ class ReceiveArena:
         """One idle block remains. Otherwise a node that fills a block in over 0.5 s would fault in each page anew."""
         blocks, idle_time_s = self._full_blocks, now_s - MAX_IDLE_DURATION_S
         while len(blocks) > 1 and blocks[1][0] < idle_time_s:
+            if blocks[1][0] > now_s - _MAX_RETENTION_S and _has_views(blocks[1][1]):
+                break
             blocks.popleft()
         if len(blocks) < MIN_PREFAULT_BLOCK_COUNT:
             self._spare_block = None
         if blocks and blocks[-1][0] < idle_time_s and LARGE_BLOCK_SIZE in (len(self._block), len(blocks[-1][1])):
             blocks.clear()
-            self._huge_block = None
+            self._huge_block = self._spare_block = None
             self._start_block(_create_block(BLOCK_SIZE))
 
     def _start_block(self, block: Block) -> None:

@@ -79,7 +79,8 @@ class ReplayBuffer(Mapping[int, Buffer]):
         """Return whether the frame is new."""
         table, slot = self.table, self.slot
         if sequence > table.last_sequences[slot]:
-            self.note_sequence(sequence - 1)
+            if sequence - 1 > table.last_sequences[slot]:
+                self.note_sequence(sequence - 1)
             table.advance_sequence(slot, sequence, frame)
         elif sequence <= self.expired_sequence or sequence in self:
             return False

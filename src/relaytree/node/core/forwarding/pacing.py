@@ -9,11 +9,15 @@ import math
 from collections import deque
 
 import msgspec
+import numpy as np
 
+from relaytree.jit.kernels import compile_function, compile_kernel
+from relaytree.jit.memory import SharedRecord, define_fields, view_memory
 from relaytree.model.rate_requests import TARGET_DURATIONS_S, Purpose
 from relaytree.model.sizing import KBIT_PER_BYTE, RATE_MARGIN, Descriptor, compute_envelope
 from relaytree.model.token_bucket import TokenBucket
 from relaytree.node.core.buffers.fragments import PartialFrame
+from relaytree.node.core.links.flush_kernels import SharedBucket
 from relaytree.node.core.links.shaper import MIN_LIVE_FRAGMENT_BYTES, TOKEN_WAIT_DURATION_S
 from relaytree.node.core.wire import FRAME_HEADER_SIZE
 from relaytree.node.interface import Buffer, FrameSource
@@ -67,54 +71,77 @@ class WaitingFrame(msgspec.Struct, eq=False):
         return FRAME_HEADER_SIZE + len(self.payload) - (self.partial.forwarded_size if self.partial else 0)
 
 
+@define_fields
+class _Envelope(SharedRecord):
+    bucket: SharedBucket
+    picture_bucket: SharedBucket  # In seconds of video.
+    mean_kbps: float
+    burst_kbit: float
+    burst_bytes: float  # What the links can take at once. The bucket's capacity also covers a whole scene.
+    frame_interval_s: float
+    credit_bytes: float
+    credit_end_s: float
+
+
+_ENVELOPE = np.dtype(_Envelope)
+_refill_tokens = compile_function(TokenBucket.refill_tokens)
+
+
+@compile_kernel("boolean(int64, int64, float64, int64)")
+def _admit_frame(address: int, size: int, now_s: float, waiting_count: int) -> bool:
+    envelope = view_memory(address, 1, _ENVELOPE)[0]
+    bucket, pictures = envelope.bucket, envelope.picture_bucket
+    credit_bytes = min(size, envelope.credit_bytes) if now_s < envelope.credit_end_s else 0.0
+    duration_s = min((size - credit_bytes) * KBIT_PER_BYTE / envelope.mean_kbps, envelope.frame_interval_s)
+    pictures.tokens = _refill_tokens(pictures, now_s) - duration_s
+    _refill_tokens(bucket, now_s)
+    if pictures.tokens < 0:
+        pictures.tokens, bucket.tokens = 0.0, min(bucket.tokens, envelope.burst_kbit / KBIT_PER_BYTE)
+    if waiting_count or min(bucket.tokens, _MAX_FRAME_FACTOR * envelope.burst_bytes) + credit_bytes < size:
+        return False
+    bucket.tokens -= size - credit_bytes
+    envelope.credit_bytes -= credit_bytes
+    return True
+
+
 class FramePacer:
     def __init__(self, now_s: float) -> None:
         self.frames: deque[WaitingFrame] = deque()
         self.requested_kbps = 0  # Above the mean rate. Positive during a catch-up.
         self._unsent_size = 0
         self._descriptor = Descriptor(0.0, 0.0, 0.0)
-        self._bucket = TokenBucket(now_s)
-        self._picture_bucket = TokenBucket(now_s, math.inf)  # In seconds of video.
-        self._envelope_rate = self._envelope_bytes = self._frame_interval_s = 0.0
-        self._burst_bytes = 0.0  # What the links can take at once. `_envelope_bytes` also covers a whole scene.
-        self._credit_bytes = self._credit_end_s = 0.0
+        self._envelope = _Envelope()
+        self._envelope_address, self._bucket = self._envelope.address, self._envelope.bucket
+        TokenBucket.__init__(self._bucket, now_s)
+        TokenBucket.__init__(self._envelope.picture_bucket, now_s, math.inf)
+        self._envelope_rate = self._envelope_bytes = 0.0
         self._catch_up_start_s = 0.0
         self._window_bytes = 0.0  # The unused part of the initial window.
 
     def set_descriptor(self, descriptor: Descriptor, fps: float, now_s: float) -> None:
         envelope, previous_bytes = compute_envelope(descriptor), self._envelope_bytes
-        self._descriptor, self._frame_interval_s = descriptor, 1 / fps
+        self._descriptor, self._envelope.frame_interval_s = descriptor, 1 / fps
+        self._envelope.mean_kbps, self._envelope.burst_kbit = descriptor.mean_kbps, descriptor.burst_kbit
         self._envelope_rate = envelope.rate_kbps * 125 * RATE_MARGIN
         self._envelope_bytes = envelope.burst_bytes + envelope.rate_kbps * 125 * MAX_PUBLISHER_JITTER_S
-        self._burst_bytes = compute_burst_bytes(descriptor)
-        self._picture_bucket.set_rate(now_s, _BACKLOG_SPEED, MAX_PUBLISHER_JITTER_S + 2 / fps)
+        self._envelope.burst_bytes = compute_burst_bytes(descriptor)
+        self._envelope.picture_bucket.set_rate(now_s, _BACKLOG_SPEED, MAX_PUBLISHER_JITTER_S + 2 / fps)
         if not self.requested_kbps:
             self._bucket.set_rate(now_s, self._envelope_rate, self._envelope_bytes)
         self._bucket.tokens += max(0.0, self._envelope_bytes - previous_bytes)
 
     def add_credit(self, stall_s: float, resume_time_s: float) -> None:
         """Let the frames conform that the publisher has sent during a stall of the origin."""
-        unused_bytes = self._credit_bytes if resume_time_s < self._credit_end_s else 0.0
-        self._credit_bytes = unused_bytes + self._envelope_rate * stall_s
-        self._credit_end_s = resume_time_s + CREDIT_DURATION_S
+        unused_bytes = self._envelope.credit_bytes if resume_time_s < self._envelope.credit_end_s else 0.0
+        self._envelope.credit_bytes = unused_bytes + self._envelope_rate * stall_s
+        self._envelope.credit_end_s = resume_time_s + CREDIT_DURATION_S
 
     def consume_credit(self, size: int) -> None:
-        self._credit_bytes = max(0.0, self._credit_bytes - size)
+        self._envelope.credit_bytes = max(0.0, self._envelope.credit_bytes - size)
 
     def admit_frame(self, size: int, now_s: float) -> bool:
         """Return whether a new frame of `size` bytes may leave at once, and charge it if so."""
-        bucket, pictures = self._bucket, self._picture_bucket
-        credit_bytes = min(size, self._credit_bytes) if now_s < self._credit_end_s else 0.0
-        duration_s = min((size - credit_bytes) * KBIT_PER_BYTE / self._descriptor.mean_kbps, self._frame_interval_s)
-        pictures.consume_tokens(now_s, duration_s)
-        bucket.refill_tokens(now_s)
-        if pictures.tokens < 0:
-            pictures.tokens, bucket.tokens = 0.0, min(bucket.tokens, self._descriptor.burst_kbit / KBIT_PER_BYTE)
-        if self.frames or min(bucket.tokens, _MAX_FRAME_FACTOR * self._burst_bytes) + credit_bytes < size:
-            return False
-        bucket.tokens -= size - credit_bytes
-        self._credit_bytes -= credit_bytes
-        return True
+        return _admit_frame(self._envelope_address, size, now_s, len(self.frames))
 
     def add_frame(self, frame: WaitingFrame) -> None:
         self.frames.append(frame)
@@ -150,7 +177,7 @@ class FramePacer:
     def update_rate(self, spare_kbps: float, now_s: float) -> None:
         """Start, continue or end a catch-up. `spare_kbps` is negative if a link has a backlog."""
         mean_kbps, bucket = self._descriptor.mean_kbps, self._bucket
-        if not self.frames and bucket.refill_tokens(now_s) >= self._burst_bytes:
+        if not self.frames and bucket.refill_tokens(now_s) >= self._envelope.burst_bytes:
             self.requested_kbps = 0
             bucket.set_rate(now_s, self._envelope_rate, self._envelope_bytes)
             return
@@ -166,9 +193,9 @@ class FramePacer:
         extra_kbps = min(max(spare_kbps, 0.0), self.requested_kbps)
         if self.frames:
             rate = (mean_kbps * RATE_MARGIN + extra_kbps) * 125
-            bucket.set_rate(now_s, rate, self._burst_bytes + rate * TOKEN_WAIT_DURATION_S)
+            bucket.set_rate(now_s, rate, self._envelope.burst_bytes + rate * TOKEN_WAIT_DURATION_S)
         else:
             bucket.set_rate(now_s, self._envelope_rate + extra_kbps * 125, self._envelope_bytes)
 
     def _compute_min_size(self) -> float:
-        return min(self.frames[0].unsent_size, MIN_LIVE_FRAGMENT_BYTES, self._burst_bytes)
+        return min(self.frames[0].unsent_size, MIN_LIVE_FRAGMENT_BYTES, self._envelope.burst_bytes)
