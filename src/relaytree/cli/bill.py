@@ -18,10 +18,12 @@ class Grouping(StrEnum):
     TRUNK = "trunk"
     CHANNEL = "channel"
     INTERVAL = "interval"
+    USAGE = "usage"
+    DAY = "day"
 
 
 def command(
-    by: Annotated[Grouping, typer.Option(help="What one row stands for.")] = Grouping.TRUNK,
+    by: Annotated[Grouping, typer.Option(help="What one row stands for. `usage` is a trunk's samples, and `day` a peak demand.")] = Grouping.TRUNK,
     month: Annotated[str | None, typer.Option(help="YYYY-MM in UTC.", show_default="the latest")] = None,
     interval_s: Annotated[int, typer.Option(help="With `--by interval`; a multiple of 60.")] = 3600,
     backup: Annotated[Path | None, typer.Option(help="Compute the bill from this backup, with no cluster.")] = None,
@@ -47,6 +49,8 @@ def command(
         print_json(report)
         return
     print_records([row | {"channel": "(standby links)"} if row.get("channel") == "" else row for row in report["rows"]])
+    if by in (Grouping.USAGE, Grouping.DAY):
+        return
     period = f"{report['duration_s']:,.0f} s of {report['month']}, up to epoch {report['epoch']}"
     print(f"\nTotal: {report['total']:,.2f} per month, averaged over {period}")
     if estimated_s := report["estimated_duration_s"]:

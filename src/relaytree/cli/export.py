@@ -14,18 +14,20 @@ from relaytree.model.errors import InputError
 
 def command(
     directory: Annotated[Path, typer.Argument(file_okay=False, help="A new or empty directory.")],
+    days: Annotated[int, typer.Option(min=0, help="Also write the samples and peaks of this many latest days.")] = 31,
     config_directory: ConfigDirectory = None,
     state_directory: LocalStateDirectory = None,
     is_json: JsonFlag = False,
 ) -> None:
-    """Write the live topology and demand as a scenario, for `plan`, `compare` and `apply`."""
+    """Write the live topology and demand as a scenario, for `plan`, `compare` and `apply`, and past peaks for `order`."""
     if any(directory.glob("*")):
         raise InputError(f"{directory} is not empty")
-    content = AdminClient(config_directory, state_directory).call_leader("GET", "export")
+    content = AdminClient(config_directory, state_directory).call_leader("GET", "export", query={"days": str(days)})
     with zipfile.ZipFile(io.BytesIO(content)) as archive:
         archive.extractall(directory)
-        file_names = sorted(archive.namelist())
+        file_names = sorted(item.filename for item in archive.infolist() if not item.is_dir())
     if is_json:
         print_json({"directory": str(directory), "files": file_names})
     else:
-        print(f"Wrote {', '.join(file_names)} to {directory}")
+        paths = dict.fromkeys("/".join(name.split("/")[:2]) for name in file_names)
+        print(f"Wrote {', '.join(paths)} to {directory}")

@@ -107,6 +107,10 @@ def render_simulation_report(report: SimulationReport) -> str:
         Table("Delay, ms", ["until, s", "worst frame", "p99 keyframe", "median keyframe", "late frames"], delays),
         Table("Longest waits for tokens", wait_headers, waits, is_wide=True),
     ]
+    if report.leases:
+        lease_headers = ["source", "target", "leased, Mbit/s", "committed, Mbit/s", "reserved, Mbit/s", "cost"]
+        leases = [msgspec.structs.astuple(lease)[: len(lease_headers)] for lease in report.leases]
+        panels.append(Table("Leases at the end", lease_headers, leases, is_wide=True))
     return render_report(f"relaytree simulate: {report.duration_s:g} s", panels)
 
 
@@ -151,8 +155,8 @@ def _create_split_charts(reports: dict[str, SimulationReport]) -> list[Panel]:
     for name, report in reports.items():
         total = format_number(report.bill.total)
         link_rows.append((name, [getattr(report.bill, category) for category in _LINK_CATEGORIES], total))
-        component_rows.append((name, [report.bill_components[key] for key in RESERVATION_COMPONENTS], total))
+        component_rows.append((name, list(report.bill_components.values()), total))
     return [
         BarChart("Bill by kind of link", _LINK_CATEGORIES, link_rows),
-        BarChart("Bill by purpose", RESERVATION_COMPONENTS, component_rows),
+        BarChart("Bill by purpose", list(report.bill_components), component_rows),
     ]

@@ -1,4 +1,4 @@
-"""The ledger as rows by link, trunk, channel or interval."""
+"""The ledger as rows by link, trunk, channel or interval, and its usage history by trunk or day."""
 
 import csv
 import io
@@ -8,6 +8,7 @@ from typing import Annotated, Any, Literal
 import msgspec
 import numpy as np
 
+from relaytree.controller.admin import usage_reports
 from relaytree.controller.admin.ledger import INTERVAL_S, Ledger, Month
 from relaytree.model.csv_table import escape_cell
 from relaytree.model.errors import InputError
@@ -25,7 +26,7 @@ Rows = list[tuple[Any, ...]]
 
 
 class BillQuery(msgspec.Struct, frozen=True):
-    by: Literal["link", "trunk", "channel", "interval"] = "trunk"
+    by: Literal["link", "trunk", "channel", "interval", "usage", "day"] = "trunk"
     month: str | None = None  # YYYY-MM in UTC; the default is the latest.
     interval_s: Annotated[int, msgspec.Meta(gt=0, le=31 * 86_400, multiple_of=INTERVAL_S)] = 3600
     format: Literal["json", "csv"] = "json"
@@ -52,15 +53,26 @@ def parse_bill_query(parameters: dict[str, Any]) -> BillQuery:
 
 def create_bill_report(ledger: Ledger, plan: Plan, query: BillQuery) -> BillReport:
     month_name = query.month or next(reversed(ledger.months), "")
-    if query.month and month_name not in ledger.months:
-        raise InputError(f"month is {month_name!r}; expected one of {sorted(ledger.months)}")
+    month_names = usage_reports.list_months(ledger.usage) if query.by in ("usage", "day") else sorted(ledger.months)
+    if query.month and month_name not in month_names:
+        raise InputError(f"month is {month_name!r}; expected one of {month_names}")
     month = ledger.months.get(month_name, Month())
     columns: tuple[str, ...]
     if query.by == "link":
         columns, rows = ("source", "target", "category", "reserved_mbps", "cost"), _list_links(plan.topology, month)
     elif query.by == "trunk":
-        columns = ("source_site", "target_site", "reserved_mbps", "cost", "peak_mbps", "leased_mbps")
-        rows = _list_trunks(plan.topology, month)
+        columns = ("source_site", "target_site", "reserved_mbps", "cost", "peak_mbps", "leased_mbps", "p95_mbps")
+        percentiles_mbps = {
+            row[:2]: row[4] for row in usage_reports.list_usage_rows(ledger.usage, plan.topology, month_name)
+        }
+        rows = [(*row, percentiles_mbps.get(row[:2])) for row in _list_trunks(plan.topology, month)]
+    elif query.by == "usage":
+        columns, rows = (
+            usage_reports.USAGE_COLUMNS,
+            usage_reports.list_usage_rows(ledger.usage, plan.topology, month_name),
+        )
+    elif query.by == "day":
+        columns, rows = usage_reports.DAY_COLUMNS, usage_reports.list_day_rows(ledger.usage, month_name)
     elif query.by == "channel":
         columns, rows = ("channel", "cost"), _list_channels(plan.topology, month)
     else:

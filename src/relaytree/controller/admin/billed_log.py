@@ -19,10 +19,12 @@ from relaytree.controller.admin.estimates import create_first_viewers
 from relaytree.controller.admin.late_epochs import LateEpochs
 from relaytree.controller.admin.ledger import Charge, Correction, Ledger
 from relaytree.controller.admin.live_demand import get_live_demand
+from relaytree.controller.admin.peak_recorder import PeakRecorder
 from relaytree.controller.admin.problems import ProblemTable
 from relaytree.controller.admin.timeline.changes import has_changes, list_epoch_changes
 from relaytree.controller.admin.timeline.entry import ChangeKind, TimelineEntry
 from relaytree.controller.admin.timeline.store import SavedTimeline, Timeline, decode_entries, encode_entries
+from relaytree.controller.admin.usage_history import PeakDemand
 from relaytree.controller.planner.replica import PlannerReplica
 from relaytree.controller.report_table import DemandRows
 from relaytree.controller.timing import FRONTEND_SILENCE_TIMEOUT_S
@@ -66,6 +68,7 @@ class _Payload(msgspec.Struct, frozen=True, array_like=True):
     correction: Correction | None = None
     is_estimated: bool = False  # Of the charge since the previous epoch.
     timeline_entries: bytes = b""  # From `encode_entries`.
+    peak_demand: PeakDemand | None = None
 
 
 class _SnapshotData(msgspec.Struct, frozen=True, array_like=True):
@@ -79,7 +82,7 @@ class _SnapshotData(msgspec.Struct, frozen=True, array_like=True):
 class BilledLog:
     """The log's `Application`, and the `EpochLog` to which the planner proposes.
 
-    An epoch holds no demand, so the leader adds each channel's share of the bill to a proposal from time to time.
+    An epoch holds no demand, so the leader adds the channels' shares of the bill and the day's peak to some proposals.
     """
 
     def __init__(self, replica: PlannerReplica, frontend_count: int) -> None:
@@ -92,6 +95,7 @@ class BilledLog:
         self._ledger_thread = ThreadPoolExecutor(1, "ledger")
         self._charge: asyncio.Future[Charge | None] | None = None
         self._unsaved_shares: bytes | None = None
+        self._peaks = PeakRecorder()
         self._late_epochs, self._is_charge_estimated = LateEpochs(frontend_count), False
         # The monotonic time at which the last entry was proposed. It arrives much later at a paused or cut-off replica.
         self._proposal_time_s = math.inf
@@ -100,7 +104,7 @@ class BilledLog:
         self._log = log
         async with asyncio.TaskGroup() as tasks:
             tasks.create_task(self._replica.run(self))
-            tasks.create_task(self._update_channel_shares())
+            tasks.create_task(self._sample_demand())
             tasks.create_task(self._timeline.compress_entries())
 
     async def propose(self, epoch: int, payload: bytes) -> object | None:
@@ -112,6 +116,7 @@ class BilledLog:
         correction = self._late_epochs.find_correction(replica.receipts, self._ledger.corrected_epoch, time.monotonic())
         is_estimated = self._is_charge_estimated or replica.has_nodes_with_lost_epoch()
         entry = _Payload(payload, shares, elapsed_s, replica.epoch_loss, None, problems, correction, is_estimated)
+        entry = msgspec.structs.replace(entry, peak_demand=self._peaks.pop_peak(time.monotonic()))
         if self._timeline.unsaved_entries:
             entry = msgspec.structs.replace(entry, timeline_entries=encode_entries(self._timeline.unsaved_entries))
         return await self._log.propose(epoch, msgspec.msgpack.encode(entry))
@@ -178,7 +183,7 @@ class BilledLog:
         )
 
     async def handle_leadership(self, is_leader: bool) -> None:
-        self._unsaved_shares = None
+        self._unsaved_shares, self._peaks = None, PeakRecorder()
         self.problems.discard_unsaved_changes()
         if not is_leader:
             self._resignation_time_s = time.monotonic()
@@ -206,7 +211,7 @@ class BilledLog:
         if self._charge is not None:
             await asyncio.shield(self._charge)
 
-    async def _update_channel_shares(self) -> None:
+    async def _sample_demand(self) -> None:
         while True:
             # CPU time, because a wait for a busy host would leave the shares outdated for 50 times as long.
             start_time_s, plan = time.process_time(), self._replica.saved.plan
@@ -214,6 +219,7 @@ class BilledLog:
                 demand = await get_live_demand(self._replica, plan.topology)
                 shares = await asyncio.to_thread(compute_channel_shares, plan, demand)
                 self._unsaved_shares = shares.tobytes()
+                await asyncio.to_thread(self._peaks.record_demand, plan, demand, self._ledger.usage.peaks, time.time())
             await asyncio.sleep(
                 max(MIN_SHARE_INTERVAL_S, (time.process_time() - start_time_s) / MAX_SHARE_CPU_FRACTION)
             )
@@ -282,4 +288,6 @@ def _record_entry(ledger: Ledger, time_s: float, payload: _Payload, previous_pla
         ledger.apply_correction(payload.correction)
     if payload.channel_shares is not None:
         ledger.channel_shares = np.frombuffer(payload.channel_shares, np.float32)
+    if payload.peak_demand is not None:
+        ledger.usage.record_peak(payload.peak_demand)
     return charge

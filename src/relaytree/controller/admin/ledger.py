@@ -15,6 +15,7 @@ import msgspec
 import numpy as np
 from numpy.typing import NDArray
 
+from relaytree.controller.admin.usage_history import DAY_S, SavedUsage, UsageHistory
 from relaytree.model.plan import LINK_DTYPE, Plan, Table, compute_pair_keys, compute_table_keys, find_keys
 from relaytree.model.plan_delta import select_rows
 from relaytree.planning.bill import LOCAL, LinkPricing
@@ -85,6 +86,7 @@ class _EncodedLedger(msgspec.Struct, frozen=True, array_like=True):
     estimated_durations_s: dict[str, float] = {}  # By month.
     corrected_epoch: int = 0
     leases: dict[str, bytes] = {}  # By month.
+    usage: SavedUsage = SavedUsage()
 
 
 class Ledger:
@@ -94,6 +96,7 @@ class Ledger:
         self.intervals: NDArray[Any] = np.empty(0, INTERVAL_DTYPE)
         self.months: dict[str, Month] = {}  # By YYYY-MM in UTC, in the order of their last charge.
         self.corrected_epoch = 0  # Of the latest refund.
+        self.usage = UsageHistory()
         self._pricing: tuple[object, LinkPricing] | None = None
 
     def charge_until(
@@ -124,11 +127,19 @@ class Ledger:
             leases.tobytes(),
         )
         charge = Charge(self.time_s, max(time_s, self.time_s), rates, is_estimated or elapsed_s is None)
+        trunks, trunk_kbps = _sum_by_sites(plan, pricing.node_sites)
+        # A long duration from wall clocks may be a wrong date, whose samples would displace the real ones.
+        if elapsed_s is not None or charge.end_time_s - charge.start_time_s <= DAY_S:
+            is_trunk = trunks >> 16 != trunks & 0xFFFF
+            self.usage.record_reservations(
+                charge.start_time_s, charge.end_time_s, trunks[is_trunk], trunk_kbps[is_trunk]
+            )
         for name, _ in _split_by_month(charge):
             month = self.months[name] = self.months.pop(name, Month())
             added_channel_count = len(plan.topology.channels) - len(month.channel_costs_s)
             month.channel_costs_s = np.pad(month.channel_costs_s, (0, added_channel_count))
-            _update_trunk_peaks(month, plan, pricing.node_sites)
+            month.trunk_peaks, rows = _insert_missing_rows(month.trunk_peaks, trunks)
+            month.trunk_peaks["peak_kbps"][rows] = np.maximum(month.trunk_peaks["peak_kbps"][rows], trunk_kbps)
         self._add_charge(charge, 1)
         self.time_s = charge.end_time_s
         expired_names = set(filter(self._is_expired, list(self.months)[:-MAX_MONTH_COUNT]))
@@ -160,6 +171,7 @@ class Ledger:
             durations_s,
             self.corrected_epoch,
             {name: month.leases.tobytes() for name, month in self.months.items()},
+            self.usage.create_saved_usage(),
         )
         return msgspec.msgpack.encode(encoded)
 
@@ -182,6 +194,7 @@ class Ledger:
             ledger.months[name].estimated_duration_s = duration_s
         for name, leases in encoded.leases.items():
             ledger.months[name].leases = np.frombuffer(leases, LINK_USAGE_DTYPE).copy()
+        ledger.usage = UsageHistory(encoded.usage)
         return ledger
 
     def _is_expired(self, name: str) -> bool:
@@ -245,13 +258,13 @@ def _charge_month(month: Month, duration_s: float, charge: Charge) -> None:
     month.leases["cost_s"][positions] += leases["unused_cost"] * duration_s
 
 
-def _update_trunk_peaks(month: Month, plan: Plan, node_sites: NDArray[np.intp]) -> None:
+def _sum_by_sites(plan: Plan, node_sites: NDArray[np.intp]) -> tuple[NDArray[np.uint32], NDArray[Any]]:
+    """Return the sorted keys of the pairs of sites that have a reservation, and the sums of those reservations."""
     site_count, links = len(plan.topology.sites), plan.links
     cells = node_sites[links["source"]] * site_count + node_sites[links["target"]]
     rates_kbps = np.bincount(cells, links["reserved_kbps"])
     cells = np.flatnonzero(rates_kbps)
-    month.trunk_peaks, rows = _insert_missing_rows(month.trunk_peaks, compute_pair_keys(*np.divmod(cells, site_count)))
-    month.trunk_peaks["peak_kbps"][rows] = np.maximum(month.trunk_peaks["peak_kbps"][rows], rates_kbps[cells])
+    return compute_pair_keys(*np.divmod(cells, site_count)), rates_kbps[cells]
 
 
 def _insert_missing_rows(table: Table, keys: NDArray[np.uint32]) -> tuple[Table, NDArray[np.intp]]:

@@ -27,7 +27,7 @@ from relaytree.controller.admin.estimates import (
 )
 from relaytree.controller.admin.event_confirmations import estimate_confirmations
 from relaytree.controller.admin.explanation import explain_pair
-from relaytree.controller.admin.export import create_scenario_archive
+from relaytree.controller.admin.export import create_scenario_archive, parse_day_count
 from relaytree.controller.admin.health import HealthMonitor
 from relaytree.controller.admin.input_table import list_inputs
 from relaytree.controller.admin.live_demand import get_live_demand
@@ -375,9 +375,12 @@ class AdminApi:
         )
         return web.Response(body=body, content_type="text/csv" if query.format == "csv" else "application/json")
 
-    async def _get_export(self, _request: web.Request) -> web.Response:
+    async def _get_export(self, request: web.Request) -> web.Response:
+        day_count = parse_day_count(request.query.get("days", "0"))
         plan, demand = await self._get_plan_and_demand()
-        archive = await asyncio.to_thread(create_scenario_archive, compute_target_topology(plan), demand)
+        archive = await self._billed_log.read_ledger(
+            lambda ledger, _: create_scenario_archive(compute_target_topology(plan), demand, ledger.usage, day_count)
+        )
         return web.Response(body=archive, content_type="application/zip")
 
     async def _get_backup(self, _request: web.Request) -> web.Response:
