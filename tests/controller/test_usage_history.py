@@ -36,7 +36,7 @@ def test_percentile_omits_the_top_5_percent_of_the_5_minute_means():
         if index % 100 == 0:
             ledger = Ledger.decode(ledger.encode())
     (row,) = list_rows(ledger, "usage")
-    assert list(row.values()) == pytest.approx(["studio", "a/b", 600, 300.5, 570, 600], rel=6e-4)
+    assert list(row.values()) == ["studio", "a/b", 600, *(pytest.approx(rate, rel=6e-4) for rate in (300.5, 570, 600))]
     assert [trunk["p95_mbps"] for trunk in list_rows(ledger, "trunk")] == [row["p95_mbps"], None]
 
 

@@ -23,7 +23,9 @@ class Grouping(StrEnum):
 
 
 def command(
-    by: Annotated[Grouping, typer.Option(help="What one row stands for. `usage` is a trunk's samples, and `day` a peak demand.")] = Grouping.TRUNK,
+    by: Annotated[
+        Grouping, typer.Option(help="What one row stands for. `usage` is a trunk's samples, and `day` a peak demand.")
+    ] = Grouping.TRUNK,
     month: Annotated[str | None, typer.Option(help="YYYY-MM in UTC.", show_default="the latest")] = None,
     interval_s: Annotated[int, typer.Option(help="With `--by interval`; a multiple of 60.")] = 3600,
     backup: Annotated[Path | None, typer.Option(help="Compute the bill from this backup, with no cluster.")] = None,

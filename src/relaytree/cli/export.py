@@ -19,7 +19,7 @@ def command(
     state_directory: LocalStateDirectory = None,
     is_json: JsonFlag = False,
 ) -> None:
-    """Write the live topology and demand as a scenario, for `plan`, `compare` and `apply`, and past peaks for `order`."""
+    """Write the live topology and demand as a scenario, for `plan` and `apply`, and past peaks for `order`."""
     if any(directory.glob("*")):
         raise InputError(f"{directory} is not empty")
     content = AdminClient(config_directory, state_directory).call_leader("GET", "export", query={"days": str(days)})

@@ -27,6 +27,7 @@ COMMAND_SUMMARIES = {
         "plan": "Compute the trees, links and bill for the demand at time 0.",
         "simulate": "Play all the demand in virtual time.",
         "compare": "Show the bill beside other policies.",
+        "order": "Write the commitments that serve and protect given days.",
     },
     "Deploy": {
         "init": "Create a cluster's identity, tokens and certificates.",

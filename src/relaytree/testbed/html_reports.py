@@ -7,7 +7,6 @@ import msgspec
 from relaytree.pages.panels import BarChart, Figure, Figures, LineChart, Panel, Table, format_number
 from relaytree.pages.rendering import render_report
 from relaytree.planning.bill import Bill
-from relaytree.planning.result import RESERVATION_COMPONENTS
 from relaytree.testbed.bill_model.billing import PEAK_WINDOW_S, TRUNK_STEP_MBPS
 from relaytree.testbed.bill_model.comparison import Comparison
 from relaytree.testbed.bill_model.report import SimulationReport

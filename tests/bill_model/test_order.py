@@ -1,0 +1,109 @@
+"""`relaytree order`, with the real planner."""
+
+import json
+import shutil
+
+import numpy as np
+import pytest
+from msgspec.structs import replace
+from typer.testing import CliRunner
+
+from relaytree.cli.main import create_application
+from relaytree.model.errors import InputError
+from relaytree.model.scenario import DEMAND_DTYPE, Scenario
+from relaytree.model.scenario_files import read_topology, write_scenario
+from tests.support.planning import create_channel, create_topology, create_trunk
+
+SIZES_MBPS = (10.0, 20.0, 50.0, 100.0)
+CHANNELS = [replace(create_channel(index, 4000), priority=index // 4) for index in range(12)]
+TRUNKS = [create_trunk(0, 1, 1.0), create_trunk(0, 2, 1.5), create_trunk(1, 2, 0.2), create_trunk(2, 1, 0.2)]
+FIRST_EDGES = {1: 1, 2: 4}  # By site.
+
+
+def invoke_command(*arguments):
+    result = CliRunner().invoke(
+        create_application(("order", "simulate")), list(map(str, arguments)), catch_exceptions=False
+    )
+    assert result.exit_code == 0, result.output
+    return result
+
+
+@pytest.fixture
+def write_day(tmp_path):
+    def write_scenario_files(name, peak_site, **tariff):
+        """Site 1 watches one channel. From 2 to 4 s, `peak_site` watches all, with ascending viewer counts."""
+        tariff = {"lease_sizes_mbps": SIZES_MBPS} | tariff
+        topology = create_topology([3, 3], [replace(trunk, **tariff) for trunk in TRUNKS], CHANNELS)
+        rows = [(0, 0, 2, 1)]
+        rows += [
+            (time_s, index, FIRST_EDGES[peak_site], (index + 2) * (time_s == 2))
+            for time_s in (2, 4)
+            for index in range(12)
+        ]
+        write_scenario(Scenario(topology, np.array(rows, DEMAND_DTYPE)), tmp_path / name)
+        return tmp_path / name
+
+    return write_scenario_files
+
+
+def create_order(tmp_path, *arguments):
+    return json.loads(
+        invoke_command("order", *arguments, "--video", "periodic", "--json", "--output", tmp_path / "order.csv").stdout
+    )
+
+
+@pytest.mark.parametrize("sizes_mbps", [SIZES_MBPS, ()])
+def test_order_holds_the_peak_of_every_day(tmp_path, write_day, sizes_mbps):
+    days = [write_day(f"day-{site}", site, lease_sizes_mbps=sizes_mbps) for site in (1, 2)]
+    order = create_order(tmp_path, *days)
+    assert (order["refused_channels"], order["refused_pair_count"], order["unprotected_pair_count"]) == ([], 0, 0)
+    assert all(0 < trunk["peak_mbps"] <= trunk["committed_mbps"] for trunk in order["trunks"])
+    for day in days:
+        shutil.copy(tmp_path / "order.csv", day / "trunks.csv")
+        trunks = read_topology(day).trunks
+        assert sum(trunk.committed_mbps * trunk.price_per_mbps for trunk in trunks) == pytest.approx(
+            order["monthly_cost"]
+        )
+        assert [replace(trunk, committed_mbps=0, lease_sizes_mbps=()) for trunk in trunks] == TRUNKS
+        invoke_command("simulate", day, "--duration", 8, "--output", tmp_path / "result.json")
+        result = json.loads((tmp_path / "result.json").read_text())
+        assert (result["refusal_count"], max(sample["unprotected_pair_count"] for sample in result["samples"])) == (
+            0,
+            0,
+        )
+        if sizes_mbps:
+            assert result["bill"]["origin"] + result["bill"]["trunk"] == pytest.approx(order["monthly_cost"])
+
+
+def test_order_shows_the_change_from_the_contract_and_follows_growth(tmp_path, write_day):
+    day = write_day("day", 1, committed_mbps=10)
+    order, grown_order = (create_order(tmp_path, day, "--growth", factor) for factor in (1, 3))
+    assert order["previous_monthly_cost"] == pytest.approx(29)
+    assert [trunk["change_mbps"] for trunk in order["trunks"]] == [
+        trunk["committed_mbps"] - 10 for trunk in order["trunks"]
+    ]
+    assert all(3 * trunk["peak_mbps"] <= 1.1 * trunk["committed_mbps"] for trunk in grown_order["trunks"])
+    assert grown_order["monthly_cost"] >= 2 * order["monthly_cost"]
+
+
+def test_small_budget_refuses_the_lowest_priorities_first(tmp_path, write_day):
+    day = write_day("day", 1)
+    order = create_order(tmp_path, day, "--budget", 70)
+    names = [channel["channel"] for channel in order["refused_channels"]]
+    assert 0 < order["monthly_cost"] <= 70 < order["unlimited_monthly_cost"]
+    assert 4 < len(names) < 12
+    assert names == [f"channel-{index}" for index in range(len(names))]
+    assert len(create_order(tmp_path, day, "--budget", 0)["refused_channels"]) == 12
+    assert (
+        "would be refused, lowest priority first"
+        in invoke_command("order", day, "--budget", 70, "--output", tmp_path / "o").stdout
+    )
+
+
+@pytest.mark.parametrize(
+    ("arguments", "message"),
+    [(("--growth", "nan"), "--growth is nan"), (("--budget", -1), "--budget is -1"), (("curlew-24",), "other sites")],
+)
+def test_bad_argument_is_named(tmp_path, write_day, arguments, message):
+    with pytest.raises(InputError, match=message):
+        create_order(tmp_path, write_day("day", 1), *arguments)
