@@ -11,7 +11,9 @@ import pytest
 
 from relaytree.model.addresses import split_address
 from relaytree.node.ingest.listeners.datagram_reader import SENDER_TIMEOUT_S
+from relaytree.node.ingest.listeners.udp import REJECTION_PAUSE_S
 from tests.support.headends import allocate_udp_address, create_pictures, open_sender, send_datagrams, split_datagrams
+from tests.support.ipv6 import requires_ipv6
 from tests.support.waiting import wait_until
 
 STREAM = b"".join(create_pictures(30))
@@ -34,6 +36,20 @@ async def test_stream_arrives_unchanged(origin, address, protocol, size):
         await origin.wait_for_output(STREAM)
     health = await origin.wait_for_health(lambda health: health.counts.get("stalls"))
     assert (health.protocol, health.state, health.counts) == (protocol, "stalled", {"stalls": 1})
+
+
+@requires_ipv6
+async def test_ipv6_input_accepts_only_its_source(origin):
+    with socket.socket(socket.AF_INET6, socket.SOCK_DGRAM) as probe:
+        probe.bind(("::1", 0))
+        address = f"[::1]:{probe.getsockname()[1]}"
+    with open_sender(address, "::1") as sender:
+        origin.set_input_url(f"udp://{address}?source=::2")
+        await send_datagrams(sender, split_datagrams(OTHER_STREAM)[:5])
+        await origin.wait_for_health(lambda health: health.counts.get("rejected_datagrams") == 5)
+        origin.set_input_url(f"udp://{address}?source=::1")
+        await send_datagrams(sender, split_datagrams(STREAM))
+    await origin.wait_for_output(STREAM)
 
 
 @both_protocols
@@ -127,6 +143,16 @@ async def test_restarted_encoder_takes_over_from_another_port(origin, address, p
         await asyncio.sleep(2 * SENDER_TIMEOUT_S)
         await send_datagrams(second, split_datagrams(OTHER_STREAM, protocol))
     await origin.wait_for_output(STREAM + OTHER_STREAM)
+
+
+async def test_rejected_stream_starts_again(origin, address):
+    origin.set_input_url(f"udp://{address}")
+    with open_sender(address) as sender:
+        await send_datagrams(sender, [STREAM[:188], *[bytes(1316)] * 60])
+        assert "not MPEG-TS" in (await origin.wait_for_health(lambda health: health.message)).message
+        await asyncio.sleep(REJECTION_PAUSE_S)
+        await send_datagrams(sender, split_datagrams(STREAM))
+    await origin.wait_for_output(STREAM)
 
 
 async def test_http_publisher_replaces_a_sender_until_it_leaves(origin, address):

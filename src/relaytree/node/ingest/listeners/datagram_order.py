@@ -11,6 +11,7 @@ import numpy as np
 
 from relaytree.jit.integers import read_integer
 from relaytree.jit.kernels import compile_function
+from relaytree.jit.memory import get_array_address, view_memory
 from relaytree.node.ingest.listeners.picture_buffer import SYNC_BYTE, allocate_pages, append_bytes
 from relaytree.node.ingest.mpegts_health import NULL_PID
 from relaytree.node.ingest.mpegts_packets import PACKET_SIZE
@@ -43,7 +44,7 @@ _STATE = np.dtype(
 
 @compile_function
 def get_order(address: int) -> Any:
-    return native.view_memory(address, 1, _STATE)[0]
+    return view_memory(address, 1, _STATE)[0]
 
 
 @compile_function
@@ -56,7 +57,7 @@ def reset_order(order: Any, sequence: int) -> None:
 @compile_function
 def _get_held(order: Any) -> Any:
     """Return the held datagrams in the order of their arrival."""
-    return native.view_memory(order.held_address, order.held_count, _HELD)
+    return view_memory(order.held_address, order.held_count, _HELD)
 
 
 @compile_function
@@ -209,7 +210,7 @@ def receive_payload(order: Any, buffer: Any, payload: Any, sequence: int, now_s:
         order.held_count += 1
         held = _get_held(order)[-1]
         held.size, held.sequence, held.time_s = len(payload), sequence, now_s
-        native.memmove(native.get_array_address(held.data), native.get_array_address(payload), len(payload))
+        native.memmove(get_array_address(held.data), get_array_address(payload), len(payload))
         if order.held_count == (MAX_UDP_HELD_COUNT if is_plain else MAX_RTP_HELD_COUNT):
             _skip_gap(order, buffer, now_s)
     order.fingerprints[order.fingerprint_count % _FINGERPRINT_COUNT] = fingerprint

@@ -12,6 +12,7 @@ import numpy as np
 
 from relaytree.jit.integers import read_integer
 from relaytree.jit.kernels import compile_function, compile_kernel
+from relaytree.jit.memory import view_memory
 from relaytree.node.ingest.channel_input import TAKEOVER_TIMEOUT_S
 from relaytree.node.ingest.listeners import datagram_order, picture_buffer
 from relaytree.node.ingest.listeners.datagram_order import NO_SEQUENCE
@@ -23,7 +24,8 @@ SENDER_TIMEOUT_S = TAKEOVER_TIMEOUT_S
 UNLOCKED = 0  # In an event, instead of the number of a session.
 
 _BATCH_COUNT = 32
-_MAX_BATCH_COUNT = 32  # For one socket in one poll, so that a flood leaves time for the others.
+# For one socket in one poll, so that a flood leaves time for the others.
+_MAX_BATCH_COUNT, _MAX_REJECTED_COUNT = 32, 128
 _SLOT_SIZE = 65_536 + 1344  # Any datagram fits. A power of two would put all slots in the same cache sets.
 _NAME_SIZE = 32  # At least that of a `sockaddr_in6`.
 _RTP_HEADER_SIZE = 12
@@ -62,7 +64,9 @@ def _has_packets(datagram: Any) -> bool:
     """Return whether sync bytes recur throughout `datagram`. It need not start with one."""
     for stride in (PACKET_SIZE, 192, 204):
         for offset in range(min(stride, len(datagram) - PACKET_SIZE + 1)):
-            if (datagram[offset::stride] == SYNC_BYTE).all():
+            while offset < len(datagram) and datagram[offset] == SYNC_BYTE:
+                offset += stride
+            if offset >= len(datagram):
                 return True
     return False
 
@@ -92,15 +96,16 @@ def _receive_datagram(state: Any, order: Any, buffer: Any, datagram: Any, name: 
 def _read_sockets(addresses: Any, headers: Any, names: Any, slots: Any, now_s: float, events: Any) -> int:
     event_count = 0
     for index in range(len(addresses)):
-        state = native.view_memory(addresses[index], 1, _SOCKET_INPUT)[0]
+        state = view_memory(addresses[index], 1, _SOCKET_INPUT)[0]
         order, buffer = datagram_order.get_order(state.order_address), picture_buffer.get_buffer(state.buffer_address)
+        max_rejected_count = state.rejected_count + _MAX_REJECTED_COUNT
         for _ in range(_MAX_BATCH_COUNT):
             count = native.recvmmsg(state.descriptor, headers.ctypes.data, _BATCH_COUNT, _READ_FLAGS, 0)
             for slot in range(count):
                 datagram = slots[slot, : headers[slot, _LENGTH]]
                 state.rejected_count += not _receive_datagram(state, order, buffer, datagram, names[slot], now_s)
                 headers[slot, _NAME_LENGTH], names[slot, 2] = _NAME_SIZE, 0  # An IPv4 address is shorter.
-            if count < _BATCH_COUNT or buffer.size >= MAX_POLL_BYTES:
+            if count < _BATCH_COUNT or buffer.size >= MAX_POLL_BYTES or state.rejected_count > max_rejected_count:
                 break
         datagram_order.skip_expired_gaps(order, buffer, now_s)
         size = picture_buffer.select_chunk(buffer, now_s)

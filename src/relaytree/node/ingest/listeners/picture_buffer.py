@@ -11,6 +11,7 @@ import numpy as np
 
 from relaytree.jit.integers import read_integer
 from relaytree.jit.kernels import compile_function, compile_kernel
+from relaytree.jit.memory import get_array_address, view_memory
 from relaytree.node.ingest.mpegts_packets import PACKET_SIZE
 from relaytree.node.io import native
 
@@ -29,7 +30,7 @@ _STATE = np.dtype(
 @compile_function
 def get_buffer(address: int) -> Any:
     """Return the state at `address`, without the previous chunk."""
-    buffer = native.view_memory(address, 1, _STATE)[0]
+    buffer = view_memory(address, 1, _STATE)[0]
     if buffer.chunk_size:
         buffer.polled_size = buffer.size = buffer.size - buffer.chunk_size
         native.memmove(buffer.data_address, buffer.data_address + buffer.chunk_size, buffer.size)
@@ -40,7 +41,7 @@ def get_buffer(address: int) -> Any:
 @compile_function
 def append_bytes(buffer: Any, data: Any) -> None:
     if buffer.size + len(data) <= _CAPACITY_BYTES:
-        native.memmove(buffer.data_address + buffer.size, native.get_array_address(data), len(data))
+        native.memmove(buffer.data_address + buffer.size, get_array_address(data), len(data))
         buffer.size += len(data)
 
 
@@ -66,7 +67,7 @@ def _exclude_tables(data: Any, end: int) -> int:
 @compile_function
 def select_chunk(buffer: Any, now_s: float) -> int:
     """Return the size of the chunk at the start of the buffer, or 0. Call this once in each poll, after its reads."""
-    data, end = native.view_memory(buffer.data_address, buffer.size, np.uint8), 0
+    data, end = view_memory(buffer.data_address, buffer.size, np.uint8), 0
     if not buffer.polled_size:
         buffer.start_time_s = now_s
     packets_end, is_due = buffer.size // PACKET_SIZE * PACKET_SIZE, now_s >= buffer.start_time_s + MAX_HOLD_DURATION_S
