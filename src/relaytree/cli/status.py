@@ -8,6 +8,7 @@ import msgspec
 from relaytree.cli.admin_client import AdminClient, ConfigDirectory, JsonFlag, LocalStateDirectory
 from relaytree.cli.admin_output import print_json, print_records, print_table
 from relaytree.controller.admin.problems import Problem, split_problems
+from relaytree.planning.bill import LeaseUse, format_leases
 
 
 def command(
@@ -40,6 +41,8 @@ def command(
         "refused pairs": f"{sum(refusals.values())} {_format_counts(refusals)}",
         "unprotected pairs": status["unprotected_pair_count"],
     }
+    if status["leases"]:
+        rows["leases"] = format_leases(msgspec.convert(status["leases"], list[LeaseUse]))
     for planner in client.config.planners:
         if planner.name == status["leader"]:
             rows["dashboard"] = f"{client.config.get_dashboard_url(planner)}?token=ADMIN_TOKEN"

@@ -12,7 +12,7 @@ from relaytree.controller.planner.replica import PlannerReplica
 from relaytree.model.lost_epochs import EpochLoss
 from relaytree.model.plan import Plan
 from relaytree.model.refusal import describe_refusal
-from relaytree.planning.bill import Bill, compute_bill
+from relaytree.planning.bill import Bill, LeaseUse, compute_plan_bill, list_leases
 
 _MAX_LAGGING_NODE_COUNT = 10
 
@@ -40,6 +40,7 @@ class ClusterStatus(msgspec.Struct, frozen=True):
     drained_sites: list[str]  # Also those without nodes.
     backup_origin_channels: dict[str, str]  # The active origin of each channel that is not at its `origin`.
     bill: Bill
+    leases: list[LeaseUse]
     pair_count: int  # With viewers, as of the latest reports; a join on standing headroom causes no epoch.
     refused_pair_counts: dict[str, int]  # By reason.
     unprotected_pair_count: int
@@ -84,7 +85,8 @@ def create_cluster_status(
             for index, assignment in plan.origin_assignments.items()
             if assignment.node != (channel := topology.channels[index]).origin and not channel.is_removed
         },
-        bill=compute_bill(topology, plan.links),
+        bill=compute_plan_bill(plan),
+        leases=list_leases(plan),
         pair_count=pair_count,
         refused_pair_counts=dict(refused_pair_counts),
         unprotected_pair_count=statistics.unprotected_pair_count if statistics else 0,

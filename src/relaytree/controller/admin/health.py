@@ -98,6 +98,8 @@ class HealthMonitor:
         self._unserved_viewer_counts: dict[tuple[int, int], int] = {}  # Of the pairs that no other problem explains.
 
     async def run(self) -> None:
+        # A publisher that reconnects at once would be missing from the samples.
+        self._replica.handle_publisher_change = lambda report: self._record_publishers({report.node: report})
         await asyncio.gather(self._sample_health(), self._sample_demand(), self._save_problems())
 
     def evaluate_health(self) -> Health:
@@ -133,7 +135,7 @@ class HealthMonitor:
                 findings = await asyncio.to_thread(self._sample_reports, plan, self._replica.get_sequenced_reports())
             if update_count == self._update_count:  # Otherwise `evaluate_health` has stored later findings.
                 self._update_problems(findings)
-            self._record_publishers()
+            self._record_publishers(self._replica.get_reports())
             self.sampled_health = await asyncio.to_thread(self._problems.get_health)
 
     def _sample_reports(self, plan: Plan, reports: Reports) -> list[Finding]:
@@ -141,9 +143,9 @@ class HealthMonitor:
         self._count_unserved_viewers(plan, reports)
         return self._downstream_sites.extend_findings(plan, find_problems(self._collect_observations(plan, reports)))
 
-    def _record_publishers(self) -> None:
+    def _record_publishers(self, reports: Mapping[int, NodeReport]) -> None:
         if self._replica.planning.is_leader and (plan := self._replica.saved.plan) is not None:
-            timeline, reports = self._problems.timeline, self._replica.get_reports()
+            timeline = self._problems.timeline
             timeline.add_unsaved_entries(list_publisher_changes(plan, reports, timeline.list_publishers(), time.time()))
 
     def _count_unserved_viewers(self, plan: Plan, sequenced_reports: Reports) -> None:

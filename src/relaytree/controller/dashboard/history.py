@@ -6,7 +6,7 @@ from typing import NamedTuple
 
 from relaytree.controller.admin.health import DelayWindow
 from relaytree.model.plan import Plan
-from relaytree.planning.bill import compute_bill
+from relaytree.planning.bill import compute_plan_bill
 from relaytree.planning.result import PlanStatistics
 
 _SAMPLE_COUNT = 300
@@ -34,9 +34,9 @@ class History:
         delays: DelayWindow,
         lower_bound: float | None,
     ) -> None:
-        now_s, topology = time.time(), plan.topology
+        now_s = time.time()
         if plan.epoch != self._epoch:
-            self._epoch, self._bill = plan.epoch, compute_bill(topology, plan.links).total
+            self._epoch, self._bill = plan.epoch, compute_plan_bill(plan).total
             if statistics is not None:
                 self.epochs.append((now_s, plan.epoch, statistics))
         delays_ms = delays.compute_percentile_ms(50), delays.compute_percentile_ms(99)

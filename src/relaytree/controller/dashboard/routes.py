@@ -174,7 +174,8 @@ class Dashboard:
                 panels.append(problem_view.create_site_panel(plan, demand, health, site, shown_channel))
             panels.append(view.create_map(traffic, shown_channel, site))
         panels += view.create_trend_panels(self._history, timeline)
-        return [*panels, view.create_trunk_panel(traffic, site), problem_view.create_refusal_panel(plan, channel, site)]
+        panels += [view.create_trunk_panel(traffic, site), *view.create_lease_panels(plan, site)]
+        return [*panels, problem_view.create_refusal_panel(plan, channel, site)]
 
 
 def _compute_lower_bound(_state: WorkerState, topology: Topology, demand: DemandRows) -> float:

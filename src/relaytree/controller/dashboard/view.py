@@ -27,6 +27,7 @@ from relaytree.pages.panels import (
     format_number,
     project_coordinates,
 )
+from relaytree.planning.bill import format_leases, list_leases
 
 _LISTED_ROW_COUNT = 12
 
@@ -168,6 +169,22 @@ def create_trunk_panel(traffic: SiteTraffic, site: int | None) -> BarChart:
         note = " / ".join(map(format_number, (traffic_mbps, reserved_mbps, trunks[key].capacity_mbps)))
         rows.append((topology.format_trunk(key), [traffic_mbps, max(0, reserved_mbps - traffic_mbps)], note))
     return BarChart("Largest trunks: traffic / reserved / capacity, Mbit/s", ["traffic", "reserved headroom"], rows)
+
+
+def create_lease_panels(plan: Plan, site: int | None) -> list[Panel]:
+    """Return a panel if a trunk, of `site` unless it is None, has a lease."""
+    site_name = None if site is None else plan.topology.sites[site].name
+    leases = [lease for lease in list_leases(plan) if site_name in (None, lease.source_site, lease.target_site)]
+    rows = [
+        (
+            f"{lease.source_site}/{lease.target_site}",
+            *(lease.leased_mbps, lease.committed_mbps, lease.reserved_mbps, lease.monthly_cost),
+            lease.term_end_time_s and time.strftime("%Y-%m-%d %H:%M", time.gmtime(lease.term_end_time_s)),
+        )
+        for lease in leases
+    ]
+    headers = ["trunk", "leased, Mbit/s", "committed", "reserved", "cost per month", "term ends, UTC"]
+    return [Table(f"Leases: {format_leases(leases)}", headers, rows)] if leases else []
 
 
 def create_epoch_panel(history: History) -> Table:
