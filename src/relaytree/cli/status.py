@@ -8,7 +8,6 @@ import msgspec
 from relaytree.cli.admin_client import AdminClient, ConfigDirectory, JsonFlag, LocalStateDirectory
 from relaytree.cli.admin_output import print_json, print_records, print_table
 from relaytree.controller.admin.problems import Problem, split_problems
-from relaytree.planning.bill import LeaseUse, format_leases
 
 
 def command(
@@ -42,6 +41,8 @@ def command(
         "unprotected pairs": status["unprotected_pair_count"],
     }
     if status["leases"]:
+        from relaytree.planning.bill import LeaseUse, format_leases  # It loads numpy.
+
         rows["leases"] = format_leases(msgspec.convert(status["leases"], list[LeaseUse]))
     for planner in client.config.planners:
         if planner.name == status["leader"]:
