@@ -45,6 +45,7 @@ COLUMNS: list[tuple[str, Callable[[Result], float], Callable[[list[float]], floa
     ("p99 ms", lambda result: result.p99_ms, max),
     ("cold p99 ms", lambda result: result.cold_p99_ms, max),
     ("probe ms", lambda result: result.max_probe_ms, max),
+    ("/healthz ms", lambda result: result.max_health_ms, max),
     ("RSS MiB", lambda result: result.rss_mib, max),
     ("idle RSS MiB", lambda result: result.idle_rss_mib, max),
 ]
@@ -77,7 +78,7 @@ def main() -> None:
     cpus = sorted(os.sched_getaffinity(0))
     parser.add_argument("--relay-cpus", nargs="+", type=int, default=cpus[:1])
     parser.add_argument("--load-cpus", nargs="+", type=int, default=cpus[-3:], help="the publisher's, then the sinks'")
-    parser.add_argument("--probe", action="store_true", help="also time the node's answers to a peer's probes")
+    parser.add_argument("--probe", action="store_true", help="also time the answers to a peer's probes and to /healthz")
     parser.add_argument("--repeats", type=int, default=3)
     parser.add_argument("--duration", type=int, default=4, help="measured seconds of each run")
     parser.add_argument("--warm-up", type=int, default=5, help="seconds; frames expire after 3")

@@ -47,6 +47,7 @@ class Result(msgspec.Struct):
     cpu_s: float = 0.0  # Of all threads of the relay and of its child processes.
     max_thread_cpu_s: float = 0.0
     max_probe_ms: float = 0.0
+    max_health_ms: float = 0.0
     idle_rss_mib: float = 0.0
     rss_mib: float = 0.0
 
@@ -67,7 +68,7 @@ class Run:
     publisher_protocol: Protocol = Protocol.LINK
     publishers: list[Connection] = field(default_factory=list)  # By channel.
     subscribers: list[Subscriber] = field(default_factory=list)
-    send_probe: Callable[[], Awaitable[None]] | None = None
+    probes: Sequence[Callable[[], Awaitable[None]]] = ()  # That of a peer, and the request for /healthz.
 
     def start_relay(self, command: Sequence[object], **options: Any) -> subprocess.Popen[bytes]:
         cpu_list = ",".join(map(str, self.relay_cpus))
@@ -171,7 +172,7 @@ async def generate_load(run: Run, warm_up_s: int, duration_s: int, is_probed: bo
             process.stdin.write(encode_parameters(_list_parameters(run, warm_up_s, duration_s)))
             await process.stdout.readline()
             start_times_s = run.read_thread_times_s()
-            max_probe_ms = await _measure_probes(run.send_probe, duration_s) if is_probed and run.send_probe else 0.0
+            probes_ms = await asyncio.gather(*(_measure_probes(probe, duration_s) for probe in run.probes if is_probed))
             await process.stdout.readline()
             times_s = [time_s - start_times_s.get(thread, 0) for thread, time_s in run.read_thread_times_s().items()]
             output, _ = await process.communicate()
@@ -181,6 +182,7 @@ async def generate_load(run: Run, warm_up_s: int, duration_s: int, is_probed: bo
     if process.returncode:
         raise subprocess.CalledProcessError(process.returncode, "load_generator")
     result = msgspec.json.decode(output, type=Result)
-    result.cpu_s, result.max_thread_cpu_s, result.max_probe_ms = sum(times_s), max(times_s), max_probe_ms
+    result.cpu_s, result.max_thread_cpu_s = sum(times_s), max(times_s)
+    result.max_probe_ms, result.max_health_ms = probes_ms or (0.0, 0.0)
     result.idle_rss_mib, result.rss_mib = run.idle_rss_mib, run.get_rss_mib()
     return result

@@ -84,7 +84,10 @@ class NodeEnvironment:
         parents = await asyncio.gather(*map(self._accept_parent_link, range(FIRST_PARENT, self._first_child)))
         children = await asyncio.gather(*map(self._open_child_link, range(self._first_child, len(self._listeners))))
         run.idle_rss_mib = run.get_rss_mib()
-        run.send_probe, self._http_context = self._send_probe, tls.create_http_client_context(run.directory)
+        run.probes, self._http_context = (
+            (self._send_probe, self._get_health),
+            tls.create_http_client_context(run.directory),
+        )
         run.publishers = [parents[profile.get_parent(channel)] for channel in range(profile.channel_count)]
         is_loaded = asyncio.Event()
         for connection in parents:
@@ -191,6 +194,16 @@ class NodeEnvironment:
         writer.write(Handshake(self._secret, f"node-{RELAY}").create_hello(Hello(True, FIRST_PARENT, 0)))
         await reader.readexactly(1)
         writer.close()
+
+    async def _get_health(self) -> None:
+        """Ask as a load balancer does, on a new connection."""
+        context = self._http_context if self._run.uses_tls else None
+        reader, writer = await asyncio.open_connection(HOST, self._http_port, ssl=context)
+        writer.write(f"GET /healthz HTTP/1.1\r\nHost: {HOST}\r\n\r\n".encode())
+        status_line = await reader.readline()
+        writer.close()
+        if not status_line.startswith(b"HTTP/1.1 200"):
+            raise ConnectionError(f"/healthz has answered {status_line!r}; expected status 200")
 
     async def _subscribe_child(self, connection: Connection, channels: Sequence[int]) -> Subscriber:
         fields = {"hop_count": 0, "is_backup": False, "has_alternative": False, "watermark": 0, "viewer_count": 1}
