@@ -167,9 +167,11 @@ def test_replay_leaves_the_tokens_for_a_keyframe(purpose):
     assert connection.get_frames() == ([keyframe], [])
 
 
-def test_tick_is_extended_only_while_the_work_of_a_poll_is_short():
+@pytest.mark.parametrize(("work_ms", "expected_tick_ms"), [(1, 6), (1.54, 7), (5, 8), (7.2, 10), (50, 15)])
+def test_lasting_work_extends_the_tick(work_ms, expected_tick_ms):
     controller = tick.TickController()
-    assert [controller.compute_tick_s(work_s) for work_s in (0.001, 0.01)] == [tick.EXTENDED_TICK_S, tick.MIN_TICK_S]
+    ticks_ms = [1000 * controller.extend_busy_tick_s(0.006, work_ms / 1000) for _ in range(2)]
+    assert ticks_ms == pytest.approx([6, expected_tick_ms])
 
 
 def test_tick_grows_only_while_the_process_waits_for_a_cpu():

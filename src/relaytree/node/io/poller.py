@@ -22,7 +22,14 @@ from relaytree.node.io.connections import READ_EVENTS, PlainConnection
 from relaytree.node.io.host_load import read_host_load
 from relaytree.node.io.reader import BatchReader
 from relaytree.node.io.receive_arena import ReceiveArena
-from relaytree.node.io.tick import EXTENDED_TICK_S, MAX_TICK_S, MIN_TICK_S, TickController, read_scheduler_times
+from relaytree.node.io.tick import (
+    EXTENDED_TICK_S,
+    MAX_LOADED_TICK_S,
+    MAX_TICK_S,
+    MIN_TICK_S,
+    TickController,
+    read_scheduler_times,
+)
 from relaytree.node.io.writer import BatchWriter
 from relaytree.node.timing import SUSPICION_TIMEOUT_S
 from relaytree.runtime.limits import count_available_cpus
@@ -152,13 +159,12 @@ class Poller:
         # The CPU time since the previous poll includes the writes to viewers, which follow each poll.
         previous_cpu_time_s, self._cpu_time_s = self._cpu_time_s, time.thread_time()
         cpu_duration_s = 0.0 if previous_cpu_time_s is None else self._cpu_time_s - previous_cpu_time_s
-        tick_s = self._ticks.compute_tick_s(max(time.monotonic() - poll_time_s, cpu_duration_s))
-        if tick_s > MIN_TICK_S and (self._core.is_awaiting_answer() or self._core.is_awaiting_tokens()):
-            tick_s = MIN_TICK_S
+        is_waiting = self._core.is_awaiting_answer() or self._core.is_awaiting_tokens()
+        tick_s = MIN_TICK_S if is_waiting else max(self._ticks.tick_s, EXTENDED_TICK_S)
         tick_s = self._ticks.extend_busy_tick_s(tick_s, cpu_duration_s)
         # A full socket holds only `UNSENT_DURATION_S` of its link's rate, so a long tick would cap that rate.
         links = self._core.state.active_outgoing_links
-        if tick_s > EXTENDED_TICK_S and any(link.shaper.is_socket_limited(poll_time_s) for link in links):
+        if tick_s > MAX_LOADED_TICK_S and any(link.shaper.is_socket_limited(poll_time_s) for link in links):
             return MIN_TICK_S
         return tick_s
 

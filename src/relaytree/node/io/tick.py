@@ -14,13 +14,11 @@ MAX_LEAF_TICK_S, MAX_RELAY_TICK_S = 0.065, 0.045
 RELAY_WAIT_RATIO = 1.5
 # Above this multiple, a node with only sparse channels has a relay's tick even during a join or a repair.
 UNSETTLED_WAIT_RATIO = 12.0
-# A frame waits for the next poll, and then for that poll's work. The shortest tick is extended, up to the first of
-# these durations, as far as the sum stays within the second.
-EXTENDED_TICK_S = 0.006
-TICK_AND_WORK_DURATION_S = 0.0082
-# Work above this share of a tick extends the next, up to this duration, so that each write has more frames.
-MAX_WORK_SHARE = 0.72
-MAX_BUSY_TICK_S = 0.015
+EXTENDED_TICK_S = 0.006  # Unless a request or a frame waits.
+# Work above a share of a tick extends the next, up to a duration, so that each system call moves more frames. The
+# planner's scheduling delay grows with a node's load too. See journal/tick-batching.md.
+LOADED_WORK_SHARE, MAX_LOADED_TICK_S = 0.22, 0.008
+BUSY_WORK_SHARE, MAX_BUSY_TICK_S = 0.72, 0.015
 ADJUSTMENT_INTERVAL_S = 0.5
 # Thresholds of the time in the run queue, divided by the time on a CPU.
 HIGH_WAIT_RATIO = 0.5
@@ -51,15 +49,14 @@ class TickController:
         self.adjustment_time_s = self._previous_cpu_duration_s = 0.0
         self._run_time_ns = self._wait_time_ns = 0
 
-    def compute_tick_s(self, work_duration_s: float) -> float:
-        return max(self.tick_s, min(EXTENDED_TICK_S, TICK_AND_WORK_DURATION_S - work_duration_s))
-
     def extend_busy_tick_s(self, tick_s: float, cpu_duration_s: float) -> float:
         """`cpu_duration_s` is the CPU time since the previous poll. One long poll, as for a keyframe, has no effect."""
         previous_duration_s, self._previous_cpu_duration_s = self._previous_cpu_duration_s, cpu_duration_s
-        if cpu_duration_s < MAX_WORK_SHARE * tick_s:
+        if cpu_duration_s < LOADED_WORK_SHARE * tick_s:
             return tick_s
-        return max(tick_s, min(cpu_duration_s, previous_duration_s, MAX_WORK_SHARE * MAX_BUSY_TICK_S) / MAX_WORK_SHARE)
+        work_s = min(cpu_duration_s, previous_duration_s)
+        loaded_tick_s = min(work_s / LOADED_WORK_SHARE, MAX_LOADED_TICK_S)
+        return max(tick_s, loaded_tick_s, min(work_s / BUSY_WORK_SHARE, MAX_BUSY_TICK_S))
 
     def adjust_tick(self, now_s: float, run_time_ns: int, wait_time_ns: int) -> None:
         run_duration_ns = max(0, run_time_ns - self._run_time_ns)
