@@ -104,6 +104,7 @@ class ForwardingCore:
         while node.changed_channels:
             node.checks.request_check(now_s)
             channels, node.changed_channels = node.changed_channels, {}
+            node.channel_update_count += 1
             for channel in sorted(channels, key=node.get_rank, reverse=True):  # The highest ranks ask first.
                 if node.channels.get(channel.index) is channel:
                     self._update_channel(channel, now_s)
@@ -343,6 +344,7 @@ class ForwardingCore:
         for link in node.incoming_links.values() if have_envelopes_changed else ():
             for index, upstream in link.upstreams.items():
                 upstream.rate_kbps = plan.get_descriptor(index).mean_kbps
+                self.state.channel_update_count += 1
         self.links.handle_epoch(bool(update.links), have_envelopes_changed)
         self._origin.handle_epoch(update)
         self.switchovers.handle_epoch(update.origin_assignments)
@@ -607,6 +609,7 @@ class ForwardingCore:
         if channel.route.is_detoured:
             self.state.report_confirmation()
         del self.state.channels[channel.index]
+        self.state.channel_update_count += 1
         channel.buffer.release_slot()
 
     def _catch_up_watermark(self, channel: Channel) -> bool:

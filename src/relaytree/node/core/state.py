@@ -593,6 +593,7 @@ class NodeState:
         self.off_primary_channels: dict[Channel, None] = {}  # Not healthy, or not on the primary parent.
         # Those that may have a paced queue, an overdraft or a deferral.
         self.holding_links: dict[OutgoingLink, None] = {}
+        self.channel_update_count = 0  # Rises whenever a channel is updated or released, or its rate changes.
         self.active_outgoing_links: dict[OutgoingLink, None] = {}  # Those with subscriptions or queued messages.
 
     def get_node_name(self, node: int) -> str:

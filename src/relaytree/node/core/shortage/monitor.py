@@ -21,6 +21,8 @@ class QueueMonitor:
         self._node, self._trunks = node, trunks
         self._is_sampling = False
         self._excesses_kbps: dict[IncomingLink, float] = {}  # Those with lasting evidence at the latest sample.
+        self._loads_kbps: dict[IncomingLink, float] = {}  # They are valid until a channel is updated.
+        self._update_count = 0
         self.queued_links: list[IncomingLink] = []
         self.is_ingress_full = False  # The present queue is that of the node's interface or process.
 
@@ -98,6 +100,8 @@ class QueueMonitor:
         node, total_kbps, max_lag_s = self._node, 0.0, poll_lag_s
         self._excesses_kbps.clear()
         self.queued_links.clear()
+        if node.changed_channels or node.channel_update_count != self._update_count:
+            self._loads_kbps, self._update_count = {}, node.channel_update_count
         for link in node.incoming_links.values():
             capacity = link.capacity
             if not (link.upstreams or capacity.lag_s or capacity.load_kbps):
@@ -110,11 +114,17 @@ class QueueMonitor:
         if self._excesses_kbps:
             node.overload.ingress.measured.record_limit(total_kbps - sum(self._excesses_kbps.values()), now_s)
 
+    def _get_load_kbps(self, link: IncomingLink, now_s: float) -> float:
+        if (load_kbps := self._loads_kbps.get(link)) is None:
+            upstreams = link.upstreams.values()
+            load_kbps = sum([upstream.rate_kbps for upstream in upstreams if not is_replaced(upstream, now_s)])
+            if not any(upstream.is_leaving for upstream in upstreams):  # That state ends with time.
+                self._loads_kbps[link] = load_kbps
+        return load_kbps
+
     def _sample_link(self, link: IncomingLink, now_s: float) -> None:
         node, capacity, reported_state = self._node, link.capacity, _get_reported_state(link.capacity)
-        load_kbps = sum(
-            [upstream.rate_kbps for upstream in link.upstreams.values() if not is_replaced(upstream, now_s)]
-        )
+        load_kbps = self._get_load_kbps(link, now_s)
         link.lag.is_sensitive = node.overload.ingress.measured.get_kbps(now_s) < math.inf
         read_state = link.received_size, link.receive_time_s, link.parser.missing_size > 0
         lag_s = link.lag.sample_lag_s(*read_state, max(link.row.limit_kbps, load_kbps), now_s)
