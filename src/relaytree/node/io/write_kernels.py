@@ -34,7 +34,7 @@ MIN_SPLICE_SIZE = 32 << 10  # A smaller range costs less as a copy than as two s
 SEAL_BUFFER_SIZE = 8 * MAX_RECORD_BYTES + KEY_UPDATE_BYTES
 # A batch gets one more thread for each such duration, by these estimates. A shorter share would not repay a wake-up.
 _DURATION_PER_THREAD_NS = 1_500_000
-_WRITE_DURATION_NS, _PLAIN_BYTES_PER_NS, _SEALED_BYTES_PER_NS = 5000, 8, 2
+_WRITE_DURATION_NS, _PLAIN_BYTES_PER_NS, _SEALED_BYTES_PER_NS = 5000, 8, 1
 _MAX_VECTOR_COUNT = 1024  # IOV_MAX
 _CLOCK_MONOTONIC = time.CLOCK_MONOTONIC
 # From a sandbox that filters the calls.
