@@ -48,6 +48,7 @@ COLUMNS: list[tuple[str, Callable[[Result], float], Callable[[list[float]], floa
     ("/healthz ms", lambda result: result.max_health_ms, max),
     ("RSS MiB", lambda result: result.rss_mib, max),
     ("idle RSS MiB", lambda result: result.idle_rss_mib, max),
+    ("start ms", lambda result: 1000 * result.start_s, max),
 ]
 
 

@@ -50,6 +50,7 @@ class Result(msgspec.Struct):
     max_health_ms: float = 0.0
     idle_rss_mib: float = 0.0
     rss_mib: float = 0.0
+    start_s: float = 0.0
 
 
 @dataclass
@@ -65,6 +66,7 @@ class Run:
     resources: AsyncExitStack
     relay: psutil.Process = field(init=False)
     idle_rss_mib: float = 0.0
+    start_s: float = 0.0  # From the start of a node's process until it has granted every subscription of its children.
     publisher_protocol: Protocol = Protocol.LINK
     publishers: list[Connection] = field(default_factory=list)  # By channel.
     subscribers: list[Subscriber] = field(default_factory=list)
@@ -185,4 +187,5 @@ async def generate_load(run: Run, warm_up_s: int, duration_s: int, is_probed: bo
     result.cpu_s, result.max_thread_cpu_s = sum(times_s), max(times_s)
     result.max_probe_ms, result.max_health_ms = probes_ms or (0.0, 0.0)
     result.idle_rss_mib, result.rss_mib = run.idle_rss_mib, run.get_rss_mib()
+    result.start_s = run.start_s
     return result

@@ -80,6 +80,7 @@ class NodeEnvironment:
         command = [sys.executable, "-m", "relaytree", "node", f"node-{RELAY}", "--config-directory", run.directory]
         environment = os.environ | ({"PYTHONPATH": source_directory} if source_directory else {})
         log_file = run.resources.enter_context((run.directory / "node.log").open("w"))
+        start_time_s = time.monotonic()
         run.start_relay([*command, "--http-address", f"{HOST}:{self._http_port}"], env=environment, stderr=log_file)
         parents = await asyncio.gather(*map(self._accept_parent_link, range(FIRST_PARENT, self._first_child)))
         children = await asyncio.gather(*map(self._open_child_link, range(self._first_child, len(self._listeners))))
@@ -93,6 +94,7 @@ class NodeEnvironment:
         for connection in parents:
             self._start_task(self._serve_parent_link(connection, is_loaded))
         run.subscribers = await asyncio.gather(*map(self._subscribe_child, children, profile.children))
+        run.start_s = time.monotonic() - start_time_s
         channels = range(profile.viewer_count)
         for start in channels[::VIEWER_BATCH_SIZE]:
             run.subscribers += await asyncio.gather(*map(self._add_viewer, channels[start : start + VIEWER_BATCH_SIZE]))
