@@ -69,7 +69,7 @@ def _find_index(values: Any, value: int) -> int:
     return start if start < len(values) and values[start] == value else -1
 
 
-@compile_kernel(f"UniTuple(int64, 4)({WORDS}, {WORDS}, {WORDS}, int64, int64, int64, int64, int64, {WORDS}, {WORDS})")
+@compile_kernel(f"UniTuple(int64, 4)({WORDS}, {WORDS}, {WORDS}, {'int64, ' * 6}{WORDS}, {WORDS})")
 def read_sockets(
     requests: Any,
     descriptors: Any,
@@ -77,12 +77,13 @@ def read_sockets(
     block_address: int,
     block_size: int,
     offset: int,
+    max_offset: int,
     max_size: int,
     ciphertext_address: int,
     reads: Any,
     events: Any,
 ) -> tuple[int, int, int, int]:
-    """Read at most `max_size` bytes of each socket into the block from `offset` on, while that has room.
+    """Read at most `max_size` bytes of each socket into the block from `offset` on. Start none after `max_offset`.
 
     `requests` has pairs of a descriptor and its epoll events. One that the ascending `descriptors` lack was closed.
     Bytes from parents fill rows of `reads`, and all else rows of `events`. Return the number of finished requests,
@@ -93,7 +94,7 @@ def read_sockets(
     read_row = event_row = 0
     end = offset
     for count in range(len(requests) // 2):
-        if block_size - end < MIN_READ_SIZE:
+        if end > max_offset:
             return count, end, read_row, event_row
         descriptor, event_mask = requests[2 * count], requests[2 * count + 1]
         index = _find_index(descriptors, descriptor)

@@ -80,6 +80,7 @@ class BatchReader:
                 arena.address,
                 len(block),
                 offset,
+                arena.max_offset,
                 max_size,
                 self._ciphertext_address,
                 self._reads,

@@ -16,9 +16,10 @@ from relaytree.node.io.prefault import prefault_memory
 
 BLOCK_SIZE = 2 << 20
 # The end of a block splits a frame, which is then copied and divides the writes to children. So a node that retains
-# `MAX_SMALL_BLOCK_COUNT` blocks adds large ones.
+# `MAX_SMALL_BLOCK_COUNT` blocks adds large ones, and leaves room for a whole read at the end of each.
 LARGE_BLOCK_SIZE = 16 << 20
 MAX_SMALL_BLOCK_COUNT = 64
+_LARGE_BLOCK_RESERVE_SIZE = 256 << 10
 # A node that retains fewer blocks has few page faults, and keeps neither a spare block nor a thread for them.
 MIN_PREFAULT_BLOCK_COUNT = 8
 MIN_READ_SIZE = 64 << 10  # Above the size of a TLS record.
@@ -48,7 +49,7 @@ class ReceiveArena:
     def take_data(self, size: int, now_s: float) -> None:
         """Remove the first `size` bytes from the free space. They stay unchanged while the caller holds `view`."""
         self.offset += size
-        if self.offset > len(self.view) - MIN_READ_SIZE:
+        if self.offset > self.max_offset:
             self._full_blocks.append((now_s, self._block))
             block = self._take_reusable_block()
             if block is not None and len(block) == LARGE_BLOCK_SIZE and not block.has_huge_pages:
@@ -82,7 +83,9 @@ class ReceiveArena:
     def _start_block(self, block: Block) -> None:
         self._block, self.view = block, memoryview(block)
         self.address = get_address(self.view)
-        self.offset = 0  # The free space starts here, and has at least `MIN_READ_SIZE` bytes.
+        self.offset = 0  # The free space starts here.
+        # No read starts after it.
+        self.max_offset = len(block) - (_LARGE_BLOCK_RESERVE_SIZE if len(block) == LARGE_BLOCK_SIZE else MIN_READ_SIZE)
 
     def _take_new_block(self) -> Block:
         block_count = len(self._full_blocks)
