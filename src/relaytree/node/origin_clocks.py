@@ -7,8 +7,9 @@ minus its converted ingest time, so it includes every wait at the origin and on 
 import struct
 from collections.abc import Callable, Mapping
 
-# Two fields of `wire.FRAME_HEADER`.
-_unpack_time_and_sequence: Callable[[bytes | memoryview], tuple[int, ...]] = struct.Struct("!11xq6xQ").unpack_from
+INGEST_TIME_OFFSET = 11  # In `wire.FRAME_HEADER`.
+_TIME_AND_SEQUENCE = struct.Struct(f"!{INGEST_TIME_OFFSET}xq6xQ")
+_unpack_time_and_sequence: Callable[[bytes | memoryview], tuple[int, ...]] = _TIME_AND_SEQUENCE.unpack_from
 MAX_ORIGIN_CLOCK_COUNT = 3  # The replay buffer can have frames from before a change of the origin.
 
 

@@ -14,8 +14,14 @@ from typing import NamedTuple
 from relaytree.model.node_plan import NO_NODE
 from relaytree.model.sizing import REPLAY_DURATION_S
 from relaytree.node.core.buffers.expiry_history import HISTORY_DURATION_S, ExpiryHistory
-from relaytree.node.core.buffers.send_queue import MessageQueue, RangeTable, SendQueue
-from relaytree.node.core.buffers.steady_kernel import QUEUE_COUNT, ROUTE_HEADER_SIZE, STAGE_SIZE, route_frames
+from relaytree.node.core.buffers.send_queue import MessageQueue, RangeTable, SendQueue, get_address
+from relaytree.node.core.buffers.steady_kernel import (
+    QUEUE_COUNT,
+    ROUTE_HEADER_SIZE,
+    STAGE_SIZE,
+    locate_frames,
+    route_frames,
+)
 from relaytree.node.core.wire import FRAME_HEADER_SIZE, FRAME_ROUTING_HEADER
 from relaytree.node.interface import Buffer
 
@@ -62,6 +68,7 @@ class ChannelTable:
         self._expired_checkpoints: deque[_Checkpoint] = deque()  # Of the last `HISTORY_DURATION_S`, and one before.
         self._buffers: list[Buffer] = []
         self._buffer_positions = array("q")
+        self._buffer_addresses = array("q")  # Of the first buffers, as far as they were required.
         self._last_buffer: Buffer | None = None  # If it was stored after the last checkpoint.
         self._last_position = self._end_position = 0
 
@@ -166,6 +173,12 @@ class ChannelTable:
         buffer, offset = self._buffers[index], position - self._buffer_positions[index]
         return buffer[offset : offset + FRAME_HEADER_SIZE + FRAME_ROUTING_HEADER.unpack_from(buffer, offset)[4]]
 
+    def locate_frames(self, positions: "array[int]") -> "array[int]":
+        """Replace `positions` by addresses, which are valid until the next `expire_frames`, and return them."""
+        self._buffer_addresses.extend(map(get_address, self._buffers[len(self._buffer_addresses) :]))
+        locate_frames(positions, self._buffer_positions, self._buffer_addresses)
+        return positions
+
     def expire_frames(self, now_s: float) -> None:
         """Expire the frames that were known at a call at least `REPLAY_DURATION_S` ago."""
         checkpoints, expired_checkpoints = self._checkpoints, self._expired_checkpoints
@@ -196,7 +209,7 @@ class ChannelTable:
 
     def _drop_buffers(self, end_position: int) -> None:
         count = bisect_right(self._buffer_positions, end_position - 1)
-        del self._buffers[:count], self._buffer_positions[:count]
+        del self._buffers[:count], self._buffer_positions[:count], self._buffer_addresses[:count]
 
     def _get_counter_arrays(self) -> list["array[int]"]:
         arrays = [self.watermarks, self.last_sequences, self.keyframe_sequences, self.expired_sequences]

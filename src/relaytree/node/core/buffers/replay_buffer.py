@@ -1,5 +1,6 @@
 """The recent frames of one channel."""
 
+from array import array
 from collections.abc import Iterator, Mapping
 from itertools import chain
 
@@ -74,6 +75,11 @@ class ReplayBuffer(Mapping[int, Buffer]):
     def __len__(self) -> int:
         self.trim_positions()
         return len(self._earlier_positions) + len(self._get_tail_sequences())
+
+    def list_frame_addresses(self) -> "array[int]":
+        self.trim_positions()
+        positions = array("q", self._earlier_positions.values()) + self.table.collect_tail(self.slot)
+        return self.table.locate_frames(positions)
 
     def add_frame(self, sequence: int, frame: Buffer, is_keyframe: bool) -> bool:
         """Return whether the frame is new."""

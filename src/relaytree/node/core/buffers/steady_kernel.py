@@ -24,7 +24,9 @@ def _list_field_offsets(layout: struct.Struct) -> list[int]:
     return [struct.calcsize(layout.format[: field.end()]) - struct.calcsize(f"!{field[0]}") for field in fields]
 
 
-_KIND, _CHANNEL, _WATERMARK, _FLAGS, _LENGTH, _SEQUENCE = _list_field_offsets(FRAME_ROUTING_HEADER)
+KIND_OFFSET, CHANNEL_OFFSET, WATERMARK_OFFSET, FLAGS_OFFSET, LENGTH_OFFSET, SEQUENCE_OFFSET = _list_field_offsets(
+    FRAME_ROUTING_HEADER
+)
 _FRAME_KIND = int(MessageKind.FRAME)
 
 
@@ -58,6 +60,16 @@ def record_reads(reads: Any, first_read: int, recent_time_s: float, now_s: float
         link.received_size += size
         total_size += size
     return len(reads) // READ_FIELD_COUNT, total_size
+
+
+@compile_kernel(f"void({WORDS}, {WORDS}, {WORDS})")
+def locate_frames(positions: Any, buffer_positions: Any, buffer_addresses: Any) -> None:
+    """Replace `positions` in a `ChannelTable` by addresses."""
+    for index in range(len(positions)):
+        buffer_index = np.searchsorted(np.frombuffer(buffer_positions, np.int64), positions[index], side="right") - 1
+        if buffer_index < 0:
+            raise IndexError("a position has expired")
+        positions[index] += buffer_addresses[buffer_index] - buffer_positions[buffer_index]
 
 
 @compile_kernel(
@@ -99,15 +111,22 @@ def route_frames(
         if offset < 0 or end > len(data):
             raise IndexError("a read is outside of data")
         full_slot = 0
-        while not link.is_inside_message and offset + FRAME_HEADER_SIZE <= end and data[offset + _KIND] == _FRAME_KIND:
-            channel, length = read_integer(data, offset + _CHANNEL, 2), read_integer(data, offset + _LENGTH, 4)
+        while (
+            not link.is_inside_message
+            and offset + FRAME_HEADER_SIZE <= end
+            and data[offset + KIND_OFFSET] == _FRAME_KIND
+        ):
+            channel, length = (
+                read_integer(data, offset + CHANNEL_OFFSET, 2),
+                read_integer(data, offset + LENGTH_OFFSET, 4),
+            )
             size = FRAME_HEADER_SIZE + length
             if offset + size > end or length > MAX_FRAME_SIZE_BYTES or channel >= len(slots):
                 break
             slot = slots[channel]
             sequence, watermark = (
-                read_integer(data, offset + _SEQUENCE, 8),
-                read_integer(data, offset + _WATERMARK, 8),
+                read_integer(data, offset + SEQUENCE_OFFSET, 8),
+                read_integer(data, offset + WATERMARK_OFFSET, 8),
             )
             is_next = sequence > 0 and sequence - 1 == last_sequences[slot]
             if steady_sources[slot] != source or not is_next or watermark < watermarks[slot]:
@@ -124,7 +143,7 @@ def route_frames(
                 break
             last_sequences[slot], watermarks[slot] = sequence, watermark
             staged_positions[slot * STAGE_SIZE + sequence % STAGE_SIZE] = position + offset
-            if data[offset + _FLAGS] & KEYFRAME_FLAG:
+            if data[offset + FLAGS_OFFSET] & KEYFRAME_FLAG:
                 keyframe_sequences[slot] = sequence
             for index in range(route + ROUTE_HEADER_SIZE, route + ROUTE_HEADER_SIZE + queue_count):
                 stage_range(queues, ranges, routes[index], buffer_index, address, offset, size)

@@ -5,28 +5,28 @@ burst, and a stall of a relay does not create one.
 """
 
 import math
+from array import array
 from collections.abc import Iterable, Iterator
 from functools import cache
-from itertools import islice
+from itertools import chain, islice
 from weakref import WeakKeyDictionary
 
+import numpy as np
+
 from relaytree.model import link_floor
-from relaytree.model.link_floor import BIN_COUNT, BIN_DURATION_S, WINDOW_S
+from relaytree.model.link_floor import BIN_COUNT, WINDOW_S
 from relaytree.model.sizing import KBIT_PER_BYTE, compute_required_kbps
 from relaytree.node.core.links.shaper import Shaper
+from relaytree.node.core.shortage.floor_kernel import measure_channel
 from relaytree.node.core.state import Channel, NodeState, OutgoingLink
-from relaytree.node.core.wire import EXCESS_WATERMARK, FRAME_ROUTING_HEADER
 
 # From a burst on a link until its last frames have reached this node.
 MEASUREMENT_DELAY_S = 0.5
-# Reading one channel's buffer takes about 0.1 ms. These limit the duration of a check, and the share of the CPU.
+# Reading one channel's buffer takes about 20 µs. These limit the duration of a check, and the share of the CPU.
 _CHANNELS_PER_CHECK = 48
 MIN_INTERVAL_PER_CHANNEL_S = 0.005
 # A channel whose newest frame is older than that of another by this much has an origin with a different clock.
 _MAX_CLOCK_OFFSET_US = 500_000
-# A channel with this run of empty bins has just started here, or was interrupted.
-_INTERRUPTION_PATTERN = bytes(round(0.2 / BIN_DURATION_S))
-_BIN_DURATION_US = round(BIN_DURATION_S * 1e6)
 
 
 class FloorMonitor:
@@ -63,38 +63,40 @@ class FloorMonitor:
             if channel.children.downstreams and (frame := channel.buffer.get(channel.buffer.last_sequence)) is not None
         }
         self._min_measurement_time_s = now_s + len(newest_times_us) * MIN_INTERVAL_PER_CHANNEL_S
-        end_time_us, bins, variances = max(newest_times_us.values(), default=0), {}, {}
-        interrupted_indexes = set()
-        for channel, time_us in newest_times_us.items():
-            is_synchronized = time_us > end_time_us - _MAX_CLOCK_OFFSET_US
-            sizes_kbit = _read_bins(channel, end_time_us if is_synchronized else time_us)
-            max_kbit = link_floor.compute_max_bin_kbit(sum(sizes_kbit))
-            clipped_kbit = [min(size_kbit, max_kbit) for size_kbit in sizes_kbit]
-            bins[channel.index] = sizes_kbit + clipped_kbit
-            variances[channel.index] = list(map(link_floor.compute_bin_variance, (sizes_kbit, clipped_kbit)))
-            if _INTERRUPTION_PATTERN in bytes(map(bool, sizes_kbit)):
+        end_time_us, rows, interrupted_indexes = max(newest_times_us.values(), default=0), dict[int, int](), set()
+        results = np.zeros((len(newest_times_us), 2 * BIN_COUNT + 2))  # A row of `measure_channel` for each channel.
+        for result, (channel, time_us) in zip(results, newest_times_us.items(), strict=True):
+            rows[channel.index] = len(rows)
+            if measure_channel(
+                channel.buffer.list_frame_addresses(),
+                array("q", chain.from_iterable(channel.clocks.offsets_ms.items())),
+                end_time_us if time_us > end_time_us - _MAX_CLOCK_OFFSET_US else time_us,
+                channel.children.first_grant_sequence + 1,  # The origin does not pace earlier frames.
+                channel.paced_sequences.start,
+                channel.paced_sequences.stop,
+                result,
+            ):
                 interrupted_indexes.add(channel.index)
             yield channel
 
         @cache
         def sum_channels(indexes: frozenset[int]) -> tuple[list[float], float]:
             """Return the summed bins and their copy count."""
-            columns = zip([0.0] * 2 * BIN_COUNT, *map(bins.__getitem__, indexes), strict=True)
-            sums_kbit: list[float] = list(map(sum, columns))
+            sums = results[[rows[index] for index in indexes]].sum(axis=0)
             # Channels that start or pause together are no copies, so their largest possible covariance is added.
-            interrupted = indexes & interrupted_indexes
-            weights = {index: len(interrupted) if index in interrupted else 1 for index in indexes}
-            sums = [sum(variances[index][part] * weight for index, weight in weights.items()) for part in range(2)]
-            return sums_kbit, link_floor.estimate_copy_count(sums_kbit, sums)
+            if interrupted := [rows[index] for index in indexes & interrupted_indexes]:
+                sums[-2:] += (len(interrupted) - 1) * results[interrupted, -2:].sum(axis=0)
+            sums_kbit: list[float] = sums[:-2].tolist()
+            return sums_kbit, link_floor.estimate_copy_count(sums_kbit, sums[-2:].tolist())
 
         # Copies are easier to detect among all channels of the node than among the few that share one link.
-        _, node_copy_count = sum_channels(frozenset(bins))
+        _, node_copy_count = sum_channels(frozenset(rows))
         floors_kbps, aggregates_kbps = {}, dict[tuple[frozenset[int], float], float]()
         for link in node.active_outgoing_links:
-            key = indexes, queue_delay_ms = frozenset(link.downstreams.keys() & bins.keys()), link.row.queue_delay_ms
+            key = indexes, queue_delay_ms = frozenset(link.downstreams.keys() & rows.keys()), link.row.queue_delay_ms
             if key not in aggregates_kbps:
                 sizes_kbit, copy_count = sum_channels(indexes)
-                copy_count = max(copy_count, link_floor.scale_copy_count(node_copy_count, len(bins), len(indexes)))
+                copy_count = max(copy_count, link_floor.scale_copy_count(node_copy_count, len(rows), len(indexes)))
                 aggregates_kbps[key] = link_floor.estimate_aggregate_kbps(
                     sizes_kbit, copy_count, link.load, queue_delay_ms
                 )
@@ -115,21 +117,3 @@ def _has_burst(link: OutgoingLink) -> bool:
     shaper = link.shaper
     deficit_kbit = (shaper.bucket.capacity - shaper.bucket.tokens + shaper.backlog_bytes) * KBIT_PER_BYTE
     return link_floor.is_measurement_due(deficit_kbit, shaper.rate_kbps, link.row.queue_delay_ms)
-
-
-def _read_bins(channel: Channel, end_time_us: int) -> list[float]:
-    """Return the kbit of the channel's frames in each bin. Frames above its envelope do not raise a floor."""
-    sizes_kbit = [0.0] * BIN_COUNT
-    for frame in channel.buffer.values():
-        _, _, watermark, _, _, sequence = FRAME_ROUTING_HEADER.unpack_from(frame)
-        time_us = channel.clocks.read_ingest_time_us(frame)
-        index = BIN_COUNT - 1 - (end_time_us - time_us) // _BIN_DURATION_US
-        was_forwarded = sequence > channel.children.first_grant_sequence  # The origin does not pace earlier frames.
-        if (
-            was_forwarded
-            and 0 <= index < BIN_COUNT
-            and watermark != EXCESS_WATERMARK
-            and sequence not in channel.paced_sequences
-        ):
-            sizes_kbit[index] += len(frame) * KBIT_PER_BYTE
-    return sizes_kbit
