@@ -3,6 +3,8 @@
 import contextlib
 import socket
 
+import pytest
+
 from relaytree.node.io.receive_arena import MIN_READ_SIZE
 from relaytree.node.io.socket_state import SocketState
 from tests.support.connections import Reader
@@ -38,3 +40,19 @@ def test_slow_polls_read_less_of_each_connection_and_quick_ones_more():
         assert reader.has_unread_input
         assert read_after_polls(0.001, poll_count=20) == [MIN_READ_SIZE + 2000] * CONNECTION_COUNT
         assert not reader.has_unread_input
+
+
+def test_connection_that_a_handler_removes_is_not_read_again():
+    """Its descriptor and its state may already be released when the poll continues in the next block."""
+    reader = Reader()
+    with connect_local_sockets() as (first_socket, first_peer), connect_local_sockets() as (last_socket, last_peer):
+        states = [SocketState(descriptor=own_socket.fileno()) for own_socket in (first_socket, last_socket)]
+        for state, peer_socket in zip(states, (first_peer, last_peer), strict=True):
+            reader.add_connection(state)
+            peer_socket.sendall(b"data")
+        reader._arena.take_data(reader._arena.max_offset, now_s=0.0)
+        reader.handle_read = lambda *_: reader.remove_connection(states[1])
+        reader.read_connections([(state.descriptor, 0) for state in states], now_s=0.0)
+        assert last_socket.recv(10) == b"data"
+        with pytest.raises(BlockingIOError):
+            first_socket.recv(10)
