@@ -60,6 +60,7 @@ async def test_past_outage_drain_and_failover_are_found_after_all_planners_resta
     async with Client(deployment.tokens.view) as viewer, deployment.publish_frames("backup", "sport"):
         async with deployment.publish_frames("origin", "news"):
             await page.wait_for_panel("Timeline", r"publishers connected: [^\n]*news \(at origin\)")
+            await page.wait_for_panel("Inputs", r"news\torigin\tmain\thttp\tactive")
             subscription = viewer.subscribe(deployment.get_url("far-1"), "news", viewer_count=70)
             await subscription.__aenter__()
             await page.wait_for_panel("Tree of news (70 viewers)")

@@ -71,7 +71,7 @@ def command(
             jobs or len(os.sched_getaffinity(0)),
             lambda count: progress.show_status(f"Simulating: {count} of {policy_count} policies done"),
         )
-    write_output(output, comparison, render_comparison_report(comparison))
+    write_output(output, comparison, render_comparison_report(comparison, loaded_scenario.name, video_settings))
     _print_tables(comparison)
 
 

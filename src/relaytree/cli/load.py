@@ -95,6 +95,7 @@ def command(
         settings,
         has_link_records=False,
         clock_offset_s=clock_offset_ms / 1000,
+        scenario_name=loaded_scenario.name,
     )
     create_run_directory(output_directory, loaded_scenario)
     write_manifest(output_directory, manifest)

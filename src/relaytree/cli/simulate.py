@@ -95,7 +95,7 @@ def command(
             partial(PlanningEngine, settings=planner_settings),
             lambda time_s: progress.show_status(f"Simulating: {time_s:.0f} of {duration_s:.0f} s"),
         )
-    write_output(output, report, render_simulation_report(report))
+    write_output(output, report, render_simulation_report(report, loaded_scenario.name, video_settings))
     _print_summary(report)
     if loaded_scenario.faults:
         print(f"the scenario's {len(loaded_scenario.faults)} faults are not simulated; `relaytree run` plays them")

@@ -44,6 +44,7 @@ class Scenario:
     demand: NDArray[Any]  # DEMAND_DTYPE, sorted by time_s; `edge` is a node index.
     faults: tuple[Fault, ...] = ()
     operations: tuple[Operation, ...] = ()
+    name: str = ""  # For reports.
 
     @property
     def duration_s(self) -> float:

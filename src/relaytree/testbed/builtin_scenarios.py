@@ -1,5 +1,6 @@
 """Resolution of a command's SCENARIO argument."""
 
+import dataclasses
 from pathlib import Path
 
 import numpy as np
@@ -26,7 +27,10 @@ def generate_scenario(parameters: ScenarioParameters, seed: int = 1) -> Scenario
 def load_scenario(name_or_directory: str, seed: int = 1) -> Scenario:
     """Read a directory, or generate a built-in scenario."""
     directory = _find_directory(name_or_directory)
-    return read_scenario(directory) if directory else generate_scenario(SCENARIO_PARAMETERS[name_or_directory], seed)
+    if directory:
+        return dataclasses.replace(read_scenario(directory), name=directory.resolve().name)
+    scenario = generate_scenario(SCENARIO_PARAMETERS[name_or_directory], seed)
+    return dataclasses.replace(scenario, name=f"{name_or_directory} (seed {seed})")
 
 
 def load_topology(name_or_directory: str) -> Topology:

@@ -10,8 +10,10 @@ from relaytree.planning.bill import Bill
 from relaytree.testbed.bill_model.billing import PEAK_WINDOW_S, TRUNK_STEP_MBPS
 from relaytree.testbed.bill_model.comparison import Comparison
 from relaytree.testbed.bill_model.report import SimulationReport
+from relaytree.testbed.history.manifest import read_manifest
 from relaytree.testbed.report import Report
 from relaytree.testbed.report_summary import explain_gaps
+from relaytree.testbed.video.settings import VideoSettings
 
 _LINK_CATEGORIES = ("origin", "trunk", "local")
 _PEAK_BILL_LABEL = f"Bill at {PEAK_WINDOW_S:.0f} s maxima"
@@ -65,11 +67,12 @@ def write_run_report(report: Report, directory: Path) -> None:
         Table("Gaps", ["cause"], [(line,) for line in explain_gaps(report)], is_wide=True),
         Table("Violations", ["time, s", "kind", "message", "evidence"], violations, is_wide=True),
     ]
-    page = render_report(f"relaytree run: {report.duration_s:g} s", panels)
+    manifest = read_manifest(directory)
+    page = render_report(_format_title("run", manifest.scenario_name, manifest.load, report.duration_s), panels)
     (directory / "report.html").write_text(page, encoding="utf-8")
 
 
-def render_simulation_report(report: SimulationReport) -> str:
+def render_simulation_report(report: SimulationReport, scenario_name: str, video: VideoSettings) -> str:
     times_s = [sample.time_s for sample in report.samples]
 
     def create_chart(title: str, **fields: str) -> LineChart:
@@ -110,10 +113,10 @@ def render_simulation_report(report: SimulationReport) -> str:
         lease_headers = ["source", "target", "leased, Mbit/s", "committed, Mbit/s", "reserved, Mbit/s", "cost"]
         leases = [msgspec.structs.astuple(lease)[: len(lease_headers)] for lease in report.leases]
         panels.append(Table("Leases at the end", lease_headers, leases, is_wide=True))
-    return render_report(f"relaytree simulate: {report.duration_s:g} s", panels)
+    return render_report(_format_title("simulate", scenario_name, video, report.duration_s), panels)
 
 
-def render_comparison_report(comparison: Comparison) -> str:
+def render_comparison_report(comparison: Comparison, scenario_name: str, video: VideoSettings) -> str:
     reports = {policy.name: policy.simulation for policy in comparison.policies}
     product = comparison.policies[0].simulation
     rows = [
@@ -139,12 +142,21 @@ def render_comparison_report(comparison: Comparison) -> str:
         *_create_split_charts(reports),
         Table("Policies", headers, rows, is_wide=True),
     ]
-    return render_report(f"relaytree compare: {product.duration_s:g} s", panels)
+    return render_report(_format_title("compare", scenario_name, video, product.duration_s), panels)
+
+
+def _format_title(command: str, scenario_name: str, video: VideoSettings, duration_s: float) -> str:
+    return f"relaytree {command}: " + ", ".join(
+        filter(None, [scenario_name, video.describe_video(), f"{duration_s:g} s"])
+    )
 
 
 def _create_bill_figures(bill: Bill, lower_bound: float, bound_name: str = "lower bound") -> list[Figure]:
     return [
         Figure("Bill per month", format_number(bill.total)),
+        Figure(
+            " + ".join(_LINK_CATEGORIES), " + ".join(format_number(getattr(bill, name)) for name in _LINK_CATEGORIES)
+        ),
         Figure(f"Bill / {bound_name}", f"{bill.total / lower_bound:.3f}" if lower_bound else "-"),
     ]
 
@@ -155,7 +167,12 @@ def _create_split_charts(reports: dict[str, SimulationReport]) -> list[Panel]:
         total = format_number(report.bill.total)
         link_rows.append((name, [getattr(report.bill, category) for category in _LINK_CATEGORIES], total))
         component_rows.append((name, list(report.bill_components.values()), total))
+    component_names = list(report.bill_components)
+    part_rows = [
+        (name, *links, *parts) for (name, links, _), (_, parts, _) in zip(link_rows, component_rows, strict=True)
+    ]
     return [
         BarChart("Bill by kind of link", _LINK_CATEGORIES, link_rows),
-        BarChart("Bill by purpose", list(report.bill_components), component_rows),
+        BarChart("Bill by purpose", component_names, component_rows),
+        Table("Parts of the bill", ["policy", *_LINK_CATEGORIES, *component_names], part_rows, is_wide=True),
     ]

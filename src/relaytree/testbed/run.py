@@ -129,6 +129,7 @@ async def play_scenario(
         unexpected_exits=tuple(await cluster.describe_unexpected_exits()),
         reported_bills=() if may_change_prices else await cluster.fetch_bills(),
         operations=tuple(operator.applied_operations),
+        scenario_name=scenario.name,
     )
 
 

@@ -5,15 +5,17 @@ from datetime import datetime
 
 import numpy as np
 
+from relaytree.controller.admin.input_table import list_inputs
 from relaytree.controller.admin.names import MAX_LISTED_NAME_COUNT
 from relaytree.controller.admin.problems import Health, split_problems
 from relaytree.controller.admin.timeline.query import TimelineReport
 from relaytree.controller.report_table import DemandRows
 from relaytree.model.plan import Plan
 from relaytree.model.refusal import describe_refusal
+from relaytree.model.reports import NodeReport
 from relaytree.pages.panels import Banner, Disclosure, Table
 
-_MAX_REFUSAL_COUNT = 200
+_MAX_ROW_COUNT = 200
 
 
 def create_state_panel(health: Health) -> Banner:
@@ -71,10 +73,28 @@ def create_refusal_panel(plan: Plan, channel: int | None, site: int | None) -> T
         refusals = refusals[np.array([node.site == site for node in topology.nodes])[refusals["edge"]]]
     rows = [
         (topology.channels[row[1]].name, topology.nodes[row[0]].name, describe_refusal(topology, *row).message)
-        for row in refusals[:_MAX_REFUSAL_COUNT].tolist()
+        for row in refusals[:_MAX_ROW_COUNT].tolist()
     ]
     note = f" ({len(rows)} of {len(refusals):,}; select a channel or metro)" if len(rows) < len(refusals) else ""
     return Table("Refusals" + note, ["channel", "edge", "cause"], rows)
+
+
+def create_input_panel(plan: Plan, reports: Mapping[int, NodeReport], channel: int | None) -> Table:
+    """The inputs with recent errors come first."""
+    name = None if channel is None else plan.topology.channels[channel].name
+    inputs = [row for row in list_inputs(plan, reports) if name in (None, row.channel)]
+    inputs.sort(key=lambda row: (not (row.recent_errors or row.message), row.state not in ("stalled", "failed")))
+    rows = [
+        (
+            *(row.channel, row.origin, row.role, row.protocol, row.state, row.bitrate_kbps),
+            ", ".join(filter(None, [*row.recent_errors, row.message])) or None,
+            ", ".join(f"{count:,} {key}" for key, count in row.counts.items() if count) or None,
+        )
+        for row in inputs[:_MAX_ROW_COUNT]
+    ]
+    note = f" ({len(rows)} of {len(inputs):,}; select a channel)" if len(rows) < len(inputs) else ""
+    headers = ["channel", "origin", "role", "protocol", "state", "kbit/s", "recent errors", "since the origin's start"]
+    return Table("Inputs" + note, headers, rows, is_wide=True)
 
 
 def _create_cell(kind: str, start_time: datetime, message: str, labels: Sequence[str]) -> Disclosure | str:

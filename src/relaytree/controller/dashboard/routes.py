@@ -158,6 +158,7 @@ class Dashboard:
         site = find_site(topology, query["site"]) if query.get("site") else None
         channel = find_channel(topology, query["channel"]) if query.get("channel") else None
         edge = find_edge(topology, query["edge"]) if query.get("edge") else None
+        reports = self._replica.get_reports()
         timeline = await read_timeline(self._problems, topology, query)
         panels: list[Panel] = [problem_view.create_timeline_panel(timeline, query)]
         if topology.channels:
@@ -166,7 +167,6 @@ class Dashboard:
                 viewer_count = int(
                     demand.viewer_counts[(demand.channels == shown_channel) & (demand.edges == edge)].sum()
                 )
-                reports = self._replica.get_reports()
                 panels.append(
                     view.create_path_panel(explain_pair(plan, shown_channel, edge, viewer_count, plan.epoch, reports))
                 )
@@ -175,6 +175,7 @@ class Dashboard:
             panels.append(view.create_map(traffic, shown_channel, site))
         panels += view.create_trend_panels(self._history, timeline)
         panels += [view.create_trunk_panel(traffic, site), *view.create_lease_panels(plan, site)]
+        panels.append(await asyncio.to_thread(problem_view.create_input_panel, plan, reports, channel))
         return [*panels, problem_view.create_refusal_panel(plan, channel, site)]
 
 

@@ -88,6 +88,7 @@ class RunManifest(msgspec.Struct, frozen=True):
     peak_cpu_wait: CpuWait = CpuWait()  # Measured only in a local cluster.
     reported_bills: tuple[ReportedBill, ...] = ()  # From each planner that led at the end of the run.
     operations: tuple[AppliedOperation, ...] = ()
+    scenario_name: str = ""
     format_version: int = FORMAT_VERSION
 
 

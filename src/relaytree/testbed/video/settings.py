@@ -1,6 +1,7 @@
 """The choice of video. Imports no numpy, so that commands and manifests can name it cheaply."""
 
 from enum import StrEnum
+from pathlib import PurePath
 
 import msgspec
 
@@ -22,6 +23,10 @@ class VideoSettings(msgspec.Struct, frozen=True, kw_only=True):
     channels_per_feed: int = 1
     correlation_start_s: float | None = None  # Until this scenario time, the two previous fields have no effect.
     bitrate_factor: float = 1.0  # The mean rate of every stream, divided by its declared rate.
+
+    def describe_video(self) -> str:
+        directory = self.trace_directory
+        return f"{self.kind} video" if directory is None else f"frame traces of {PurePath(directory).name}"
 
     @property
     def is_periodic(self) -> bool:
