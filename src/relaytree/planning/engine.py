@@ -372,7 +372,7 @@ class PlanningEngine:
         planner.editor.now_s = now_s = float(now_s)
         if self._follower is not None:
             self._close_evacuated_resources()
-            planner.leases.restore_table(self.plan.leases)
+            planner.restore_leases(self.plan)
             self._follower.finish_following()
             self._follower = None
         planner.slow_links.start_timers(now_s)
@@ -853,3 +853,5 @@ def compile_kernels() -> None:
     PlanningEngine(engine.plan).follow_plan(engine.plan, [], 0.0)
     engine.set_descriptors({0: Descriptor(20_000.0, 400.0, 100.0)})
     engine.compute_plan(4.0)
+    leased_trunks = (Trunk(0, 1, 1.0, 0.1, 10.0, lease_sizes_mbps=(5.0,)),)
+    PlanningEngine(create_empty_plan(msgspec.structs.replace(topology, trunks=leased_trunks))).compute_plan(0.0)

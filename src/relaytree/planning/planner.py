@@ -35,6 +35,7 @@ from relaytree.planning.routing.branches import list_branches
 from relaytree.planning.routing.congestion import CongestionResolver
 from relaytree.planning.routing.descriptors import ChannelDescriptors, select_measured_descriptors
 from relaytree.planning.routing.join_sources import add_idle_branches, update_join_relays
+from relaytree.planning.routing.lease_trimming import trim_leases
 from relaytree.planning.routing.preemption import Preemption
 from relaytree.planning.routing.reconciliation import Reconciler
 from relaytree.planning.routing.router import Router
@@ -61,6 +62,7 @@ from relaytree.planning.tables.state import (
 # A first plan chooses every relay again, as often as this budget allows. Many pairs balance in a single pass.
 _MAX_REFINEMENT_COUNT, _REFINED_PAIR_BUDGET = 2, 200_000
 _MAX_SHORTAGE_ROUND_COUNT = 3
+_MAX_TRIM_ROUND_COUNT = 4
 _SHUFFLE_SEED = 1
 # A plan with more branches sizes its headroom in steps of about 0.1 s, between which epochs pass.
 BRANCHES_PER_SIZING_STEP = 2_000_000
@@ -75,7 +77,7 @@ class Planner:
         self._settings, self._rng = settings, np.random.default_rng(_SHUFFLE_SEED)
         descriptors = select_measured_descriptors(saved_plan, topology)
         self.network = Network(topology, descriptors, settings.has_data_tls)
-        self.leases = Leases(self.network, saved_plan.leases)
+        self.leases = Leases(self.network)
         self.demand = Demand(self.network)
         self.graph = SiteGraph(self.network, settings)
         set_standby_queue_delay(self.network, self.graph.fastest_ms)
@@ -109,6 +111,16 @@ class Planner:
         if saved_plan.epoch > 0:
             self.network.restore_scheduling_delays(saved_plan.links)
             decode_routes(saved_plan, self.network.state.parents)
+        self.restore_leases(saved_plan)
+
+    def restore_leases(self, saved_plan: Plan) -> None:
+        """Adopt the leases of `saved_plan`, whose reservations are restored. The trunks without either are closed."""
+        network = self.network
+        if network.tariffs.has_leases:
+            self.leases.restore_table(saved_plan.leases)
+            reserved_kbps = network.sum_by_trunk(network.state.ledger["reserved_kbps"][: network.link_count])
+            is_unused = (network.lease_targets_kbps == 0) & (reserved_kbps == 0)
+            self.graph.close_trunks(is_unused & self.editor.is_lease_aware)
 
     def encode_state(self) -> bytes:
         """Return `Plan.planner_state`. It is compressed only if it has changed, because a lost site makes it large."""
@@ -264,6 +276,10 @@ class Planner:
         """Lay out the lanes again if that is due. Channels that must move at once are treated as surging."""
         has_new_descriptors = self.descriptors.adopted is not self._lane_descriptors
         self._lane_descriptors = self.descriptors.adopted
+        if self.editor.is_lease_aware and (is_full_plan or self.lanes.saved_lanes is None):
+            self.graph.prepaid_kbps = self.leases.get_prepaid_kbps()
+            self.graph.is_unleased &= self.graph.can_close
+            self.router.is_surging[(yield from self.lanes.iterate_lease_search(self.demand.pair_count))] = True
         if is_full_plan or self.lanes.is_update_due(self.demand.pair_count, has_new_descriptors):
             self.router.is_surging |= self.lanes.update_layout(self.demand.pair_count, is_full_plan)
             if self.demand.pair_count > _MAX_UNSPLIT_PAIR_COUNT:
@@ -297,6 +313,15 @@ class Planner:
         self.editor.admit_channels(self._all_channels)
         relax_queue_delays(self.network.state)
         self.router.serve_channels(self.resolver.find_congested_channels())
+        if self.editor.is_lease_aware:
+            self._trim_first_leases()
+
+    def _trim_first_leases(self) -> None:
+        for _ in range(_MAX_TRIM_ROUND_COUNT):
+            self.compute_headroom(is_full=True)
+            if not trim_leases(self.network, self.graph, self.editor, np.inf):
+                break
+        self.graph.close_trunks(self.graph.is_unleased & (self.network.trunks["used_kbps"] < 1))
 
     def iterate_full_plan(self) -> Iterator[None]:
         """Run a full plan's routing in steps. Other stages may run between two steps."""
@@ -380,6 +405,10 @@ class Planner:
         healed_pairs = self.disconnected_pairs.update_pairs(self.editor.now_s)
         pairs = np.hstack([healed_pairs, self.demand.viewer_edges.list_reserved_pairs()])
         size_heal_headroom(self.network, HealDemand(*pairs.take(np.argsort(pairs[0], kind="stable"), axis=1)))
+        if self.network.tariffs.has_leases:
+            headrooms = self.network.state.headrooms[: self.network.link_count]
+            rates_kbps = sum(headrooms[f"{kind}_kbps"] for kind in ("protection", "join", "deputy", "heal"))
+            self.graph.trunk_headroom_kbps = self.network.sum_by_trunk(np.asarray(rates_kbps))
 
     def _iterate_protection(
         self, branches: Records, is_short: NDArray[np.bool_] | None, step_count: int

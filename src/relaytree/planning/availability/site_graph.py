@@ -30,6 +30,11 @@ _QUEUEING_BOUND_FRACTION, _QUEUEING_SLACK_FRACTION = 0.25, 0.6
 _START_BUDGET, _MAX_START_COUNT = 36e6, 16
 # Every tree may be this much slower than the fastest path, if its bound allows that.
 _MIN_DETOUR_MS, _DEEP_DETOUR_MS = 15.0, 40.0
+# The factors of the price of a trunk that is not to be leased, and of one whose rate is paid whatever its use.
+UNLEASED_PRICE_FACTOR, _PREPAID_PRICE_FACTOR = 20.0, 0.001
+# From the first utilization of its lease to the second, a trunk's cost rises by its price, or by this multiple of it
+# if it has sizes. No move fills a lease further; the rest is for the changes until the next full plan.
+_COSTLY_LEASE_UTILIZATION, MAX_LEASE_UTILIZATION, _FULL_LEASE_PRICE_FACTOR = 0.88, 0.95, 4.0
 
 
 class SiteGraph:
@@ -44,6 +49,10 @@ class SiteGraph:
         self.start_count = min(self.search_count // max(len(network.state.channels), 1), _MAX_START_COUNT)
         self.trunk_spare_kbps = np.zeros(len(self.sources))  # The failure spare, which trees should leave free.
         self.trunk_factors = np.ones(len(self.sources))  # Of the prices: the burst headroom that lanes expect.
+        self.trunk_headroom_kbps = np.zeros(len(self.sources))  # All that a lease must cover beside `used_kbps`.
+        self.prepaid_kbps = network.tariffs.committed_kbps  # Also a lease whose term runs on.
+        self.is_unleased = np.zeros(len(self.sources), np.bool_)  # Closed by `lanes.leased_trunks`.
+        self._is_emptying, self.has_unplanned_lease = self.is_unleased.copy(), False
         self.standby_trunks: dict[int, list[int]] = {}  # By origin site: those that its primary trees should avoid.
         # Added to the costs of resources for which refused channels compete.
         self.trunk_surcharges = np.zeros(len(self.sources))
@@ -61,7 +70,11 @@ class SiteGraph:
         self.price_scale = float(trunks["price"].max(initial=0)) or 1.0
         # By the trees of every root. `add_drain_costs` adds what depends on the root and on the `drain_level`.
         self.is_avoided = (trunks["drain_level"] > 0) | is_site_drained[self.sources]
-        prices = trunks["price"] + self.is_avoided * LEVEL_COST_FACTORS[DRAINING] * self.price_scale
+        self._lease_factors = np.where(self.prepaid_kbps > 0, _PREPAID_PRICE_FACTOR, 1.0)
+        self._lease_factors[self.is_unleased] = UNLEASED_PRICE_FACTOR
+        prices = (
+            trunks["price"] * self._lease_factors + self.is_avoided * LEVEL_COST_FACTORS[DRAINING] * self.price_scale
+        )
         self.prices = np.where(trunks["is_usable"] & has_edge[self.targets], prices, np.inf)
         self.scheduling_ms = network.find_max_by_site(nodes["scheduling_ms"])
         self.delays_ms = trunks["delay_ms"] + self.scheduling_ms[self.sources]
@@ -122,7 +135,47 @@ class SiteGraph:
         table_ms: Floats = np.reshape([arrivals_ms[root] for root in self.roots], self.fastest_ms.shape)
         return np.nan_to_num(table_ms, posinf=0)
 
-    def create_graph(self, costs: Floats, hop_margin_ms: float = 0.0) -> Graph:
+    @property
+    def can_close(self) -> NDArray[np.bool_]:
+        """Whether the first reservation on each trunk would buy a size."""
+        return np.asarray(
+            self._network.tariffs.has_sizes & (self.prepaid_kbps == 0) & (self._network.trunks["price"] > 0)
+        )
+
+    def close_trunks(self, is_closed: NDArray[np.bool_]) -> None:
+        """Replace `is_unleased`. The channels on those trunks are expected to leave."""
+        self.is_unleased = is_closed & self.can_close
+        self._is_emptying, self.has_unplanned_lease = self.is_unleased.copy(), False
+        self._is_emptying &= self._network.trunks["used_kbps"] >= 1
+        self.update_arcs()
+
+    def lease_trunks(self, trunks: NDArray[Any]) -> None:
+        """Open `trunks`, which a route had to take, so that further routes share their leases."""
+        if self.is_unleased[trunks].any():
+            self.is_unleased[trunks], self.has_unplanned_lease = False, True
+            self.update_arcs()
+
+    def estimate_promised_kbps(self) -> Floats:
+        return np.asarray(self._network.trunks["used_kbps"].round() + self.trunk_headroom_kbps)
+
+    def estimate_free_lease_kbps(self) -> Floats:
+        """Return what moves may add to each trunk without raising the least lease for its current rate."""
+        tariffs, promised_kbps = self._network.tariffs, self.estimate_promised_kbps()
+        leased_kbps = np.maximum(tariffs.round_up(np.maximum(promised_kbps, ~self.is_unleased)), self.prepaid_kbps)
+        max_kbps = MAX_LEASE_UTILIZATION * np.minimum(leased_kbps, self._network.trunks["capacity_kbps"])
+        return np.where(tariffs.has_sizes | (self.prepaid_kbps > 0), max_kbps - promised_kbps, np.inf)
+
+    def _compute_lease_surcharges(self) -> Floats:
+        """A trunk costs more where its lease is nearly full, and above its prepaid rate."""
+        tariffs, promised_kbps = self._network.tariffs, self.estimate_promised_kbps()
+        leased_kbps = np.maximum(tariffs.round_up(promised_kbps) * tariffs.has_sizes, self.prepaid_kbps)
+        utilizations = np.divide(promised_kbps, leased_kbps, np.zeros(len(leased_kbps)), where=leased_kbps > 0)
+        shares = np.interp(utilizations, (_COSTLY_LEASE_UTILIZATION, MAX_LEASE_UTILIZATION), (0, 1))
+        is_exceeded = (promised_kbps > self.prepaid_kbps) & (self.prepaid_kbps > 0)
+        factors = np.maximum(shares * np.where(tariffs.has_sizes, _FULL_LEASE_PRICE_FACTOR, 1), is_exceeded)
+        return np.asarray(factors * self._network.trunks["price"])
+
+    def create_graph(self, costs: Floats, hop_margin_ms: Floats | float = 0.0) -> Graph:
         return create_graph(
             len(self.site_surcharges), self.sources, self.targets, costs, self.delays_ms + hop_margin_ms
         )
@@ -138,6 +191,9 @@ class SiteGraph:
     def update_costs(self) -> Floats:
         """Return the cost of each trunk to a primary tree, at the current utilization, and give it to placement too."""
         network, nodes, trunks = self._network, self._network.state.nodes, self._network.trunks
+        if network.tariffs.has_leases:
+            self._is_emptying &= (is_used := trunks["used_kbps"] >= 1)
+            self.lease_trunks(is_used & ~self._is_emptying)
         is_sender = nodes["rank"] < (STANDBY if network.state.channels["follows_lane"].any() else DRAINED)
         egress_kbps = network.sum_by_site(nodes["egress_kbps"] * is_sender)
         node_floor_kbps, trunk_floor_kbps, _ = np.split(network.floor_kbps, [len(nodes), len(nodes) + len(trunks)])
@@ -147,6 +203,8 @@ class SiteGraph:
         used_kbps = trunks["used_kbps"] - trunks["floor_kbps"] + trunk_floor_kbps
         utilization = (used_kbps + self.trunk_spare_kbps + 1) / (trunks["capacity_kbps"] + 1)
         costs = self.compute_costs(self.trunk_factors, np.maximum(utilization, site_utilization[self.sources]))
+        if network.tariffs.has_leases:
+            costs += self._compute_lease_surcharges()
         trunks["cost"] = np.where(self.is_avoided | ~np.isfinite(costs), trunks["price"], costs)
         return costs
 
@@ -190,6 +248,28 @@ class SiteGraph:
             np.maximum(bounds_ms - allowance_ms, margin_ms + _MIN_DETOUR_MS),
         )
         return levels, np.choose(levels, tree_bounds_ms)
+
+    def compute_lease_detours_ms(self, channels: Indexes, tree_bounds_ms: Floats) -> Floats:
+        """Return by how much trees with a margin per hop may exceed these bounds, if that saves a lease."""
+        max_bounds_ms = (1 - _QUEUEING_BOUND_FRACTION) * self._network.state.channels["delay_bound_ms"][channels]
+        return np.asarray((max_bounds_ms - tree_bounds_ms).clip(0))
+
+    def restrict_to_leases(
+        self,
+        costs: Floats,
+        roots: NDArray[Any],
+        is_terminal: NDArray[np.bool_],
+        bounds_ms: Floats,
+        max_bounds_ms: Floats,
+    ) -> tuple[Floats, Floats]:
+        """Return costs without the unleased trunks, and bounds that admit the rest, if those are within the maxima."""
+        is_unavailable = self.is_unleased | (costs > UNLEASED_PRICE_FACTOR * self.price_scale)
+        graph = self.create_graph(leased_costs := np.where(is_unavailable, np.inf, costs), self.hop_margin_ms)
+        arrivals_ms = np.array([compute_fastest_arrivals_ms(graph, root) for root in roots.tolist()])
+        required_ms = np.where(is_terminal, arrivals_ms, 0).max(axis=1) + _MIN_DETOUR_MS
+        if (required_ms < max_bounds_ms).all():
+            return leased_costs, np.maximum(bounds_ms, required_ms)
+        return costs, bounds_ms
 
     def check_feasible(self, channels: NDArray[Any], sites: NDArray[Any]) -> NDArray[np.bool_]:
         """Return whether each (channel, site) pair has a path within its delay bound, whatever the capacities."""

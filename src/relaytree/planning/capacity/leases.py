@@ -16,19 +16,20 @@ from relaytree.planning.tables.network import Network
 HOLD_DURATION_S = 120.0
 # A lower lease suffices only while the promised rates leave this share of it free.
 _FALL_MARGIN = 0.02
+_MIN_PREPAID_TERM_S = 3600.0
 
 
 class Leases:
     """Call `limit_reservations` and then `record_reservations` for each epoch."""
 
-    def __init__(self, network: Network, saved_leases: Table) -> None:
+    def __init__(self, network: Network) -> None:
         self._network, self._tariffs, trunks = network, network.tariffs, network.trunks
         self._order = np.lexsort((trunks["target_site"], trunks["source_site"]))
         self._has_history = self._tariffs.has_sizes | (self._tariffs.terms_s > 0)
         # When each target was last required, and the highest requirement since then.
         self._required_times_s, self._peak_kbps = np.full(len(trunks), math.inf), np.zeros(len(trunks))
         self._now_s = self._unix_time_s = 0.0
-        self.restore_table(saved_leases)
+        self.restore_table(np.empty(0, LEASE_DTYPE))
 
     def restore_table(self, saved_leases: Table) -> None:
         """Adopt `Plan.leases`. Its topology may have other trunks and tariffs."""
@@ -39,6 +40,11 @@ class Leases:
         self._term_end_times_s = end_times_s[:trunk_count] * self._has_history
         self._leased_kbps = self._tariffs.round_up(leased_kbps[:trunk_count] * self._has_history)
         self._network.lease_targets_kbps[:] = self._leased_kbps
+
+    def get_prepaid_kbps(self) -> Floats:
+        """Return the rates that stay billed, whatever the routes are: commitments, and leases with a long term."""
+        is_bound = self._term_end_times_s > self._unix_time_s + _MIN_PREPAID_TERM_S
+        return np.maximum(self._tariffs.committed_kbps, self._leased_kbps * is_bound)
 
     def set_time(self, now_s: float, unix_time_s: float) -> None:
         self._now_s, self._unix_time_s = now_s, unix_time_s

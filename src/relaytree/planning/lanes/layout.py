@@ -1,5 +1,7 @@
 """Decides when the lanes are laid out again, and which channels must then move at once."""
 
+from collections.abc import Generator
+
 import numpy as np
 from numpy.typing import NDArray
 
@@ -8,6 +10,7 @@ from relaytree.planning.availability.site_graph import SiteGraph
 from relaytree.planning.lanes.assignment import assign_added_channels, assign_lanes
 from relaytree.planning.lanes.costs import LaneCosts, LinkModel, SiteTraffic
 from relaytree.planning.lanes.demand import LaneDemand, sum_lane_demand
+from relaytree.planning.lanes.leased_trunks import LeaseSearch
 from relaytree.planning.lanes.relays import LaneRates, LaneRelays, find_broken_relays
 from relaytree.planning.lanes.trunks import Backbone, BackboneSearch
 from relaytree.planning.routing.tree_editor import TreeEditor
@@ -32,6 +35,8 @@ _MIN_REARRANGEMENT_GAIN = 0.03
 # The standby trees avoid the primary trees' trunks if the mean site receives at most this many channels. With more, the
 # spare for one edge carries about a tenth of a cut trunk's channels, so an epoch or a bypass repairs the cut anyway.
 _MAX_DISJOINT_CHANNEL_COUNT = 300
+_MIN_LEASE_RETRY_INTERVAL_S, _MAX_LEASE_RETRY_INTERVAL_S = 900.0, 86_400.0
+_TYPICAL_LANE_COUNT = 10  # Until the first layout.
 
 
 class LaneLayout:
@@ -56,7 +61,8 @@ class LaneLayout:
         self.floor_share = 0.0  # Of a link's mean rate: what relays hold for `LinkFloors.common_share`.
         self.saved_lanes = saved_lanes
         self._rates: LaneRates | None = None  # As of the last `update_layout`.
-        self._unsearched_plan_count = _SEARCH_INTERVAL
+        self._unsearched_plan_count, self._lease_search_kbps = _SEARCH_INTERVAL, np.inf
+        self._lease_search_s, self._lease_retry_interval_s = 0.0, _MIN_LEASE_RETRY_INTERVAL_S
         # By site: the expected headroom of all standby links into its edges, and of one that carries a whole lane.
         self.spare_kbps = np.zeros((len(network.topology.sites), 2))
         if saved_lanes is not None:
@@ -109,6 +115,29 @@ class LaneLayout:
         is_urgent = self._adapt_relays(demand, costs.model, is_full_plan)
         is_urgent |= is_rearranged and (is_followed or not is_first)
         return np.asarray(is_urgent & (state.channels["branch_count"] > 0))
+
+    def iterate_lease_search(self, pair_count: int) -> Generator[None, None, NDArray[np.intp]]:
+        """Choose the trunks to lease if the demand has changed, and return the channels that must leave the others."""
+        network, graph, is_first = self._network, self._graph, self._backbone.lane_count == 0
+        demand = sum_lane_demand(network, pair_count == 0 if is_first else self._is_demand_assumed)
+        demand_kbps = float(demand.channel_kbps @ demand.site_probabilities.sum(axis=1))
+        is_outdated = not 1 / _GROWTH_FACTOR < demand_kbps / self._lease_search_kbps < _GROWTH_FACTOR
+        is_retry = False
+        # An unplanned lease may be a detour around a past fault. A required one returns, so the retries back off.
+        if graph.has_unplanned_lease and self._editor.now_s >= self._lease_search_s + self._lease_retry_interval_s:
+            is_outdated = is_retry = True
+        is_degraded = bool(graph.avoidances) or not network.trunks["is_usable"].all()
+        if not (is_outdated and demand_kbps and graph.can_close.any()) or (is_degraded and not is_first):
+            return np.empty(0, np.intp)
+        self._lease_search_kbps, self._lease_search_s = demand_kbps, self._editor.now_s
+        self._lease_retry_interval_s = min(self._lease_retry_interval_s * (1 + is_retry), _MAX_LEASE_RETRY_INTERVAL_S)
+        costs = LaneCosts(network, demand, self._settings.protection != Protection.NONE)
+        search = LeaseSearch(network, graph, demand, costs, self._backbone.lane_count or _TYPICAL_LANE_COUNT)
+        if (is_leased := (yield from search.iterate_search())) is None:
+            return np.empty(0, np.intp)
+        graph.close_trunks(~is_leased)
+        self._unsearched_plan_count = _SEARCH_INTERVAL
+        return network.find_channels_on(np.empty(0, np.intp), np.flatnonzero(graph.is_unleased))
 
     def relieve_relays(self, added_kbps: Floats) -> NDArray[np.bool_]:
         """Add the relays for the current rates plus `added_kbps[lane, trunk]`. Return the channels that must move."""

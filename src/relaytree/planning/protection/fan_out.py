@@ -13,11 +13,16 @@ _USED_TRUNK_FACTOR = 0.7
 
 
 class FanOutLimiter:
-    def __init__(self, graph: Graph, roots: NDArray[np.int32], bounds_ms: Floats, costs: Floats) -> None:
-        """`bounds_ms` and the rows of `costs`, which replace the costs of `graph`, are by root."""
+    def __init__(
+        self, graph: Graph, roots: NDArray[np.int32], bounds_ms: Floats, costs: Floats, is_closed: NDArray[np.bool_]
+    ) -> None:
+        """`bounds_ms` and the rows of `costs`, which replace the costs of `graph`, are by root.
+
+        No subtree moves to a trunk with `is_closed`, until `set_shortage` replaces it.
+        """
         self._graph, self._roots, self._bounds_ms, self._costs = graph, roots, bounds_ms, costs
         self._sources = np.append(graph.arcs["source"], graph.site_count)  # NO_ARC has a site of its own.
-        self._short_trunks, self._is_closed = np.zeros(0, np.int32), np.zeros(len(graph.arcs), np.bool_)
+        self._short_trunks, self._is_closed = np.zeros(0, np.int32), is_closed
         self._margins_kbps = np.full(graph.site_count, np.inf)
 
     def set_shortage(self, short_trunks: NDArray[np.int32], is_closed: NDArray[np.bool_], margins_kbps: Floats) -> None:

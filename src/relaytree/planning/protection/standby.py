@@ -281,6 +281,9 @@ class StandbyPlane:
         group_count = len(self._roots) if graph.avoidances else min(len(self._roots), _MAX_TREE_GROUP_COUNT)
         shared_factor = _SHARED_COST_FACTOR if (old_trees == NO_ARC).all() else _WARM_SHARED_COST_FACTOR
         groups = np.array_split(np.arange(len(self._roots)), max(group_count, 1))
+        # A further lease costs less than spare that does not fit, or that a cut interrupts with its primary tree.
+        can_restrict = graph.is_unleased.any() and self._settings.protection != Protection.TRUNK
+        can_restrict &= self._cost_factors.max(initial=1) < _MAX_COST_FACTOR
 
         def solve_group(rows: NDArray[np.intp], start_count: int) -> None:
             tree_counts, group_counts = (
@@ -288,15 +291,15 @@ class StandbyPlane:
             )
             factors = np.where(tree_counts > group_counts.clip(max=1), shared_factor, 1.0)
             factors *= avoidance_factors[rows].max(axis=0, initial=1)
-            arguments = self._roots[rows], is_terminal[rows], bounds_ms[rows], self._trees[rows]
-            self._trees[rows] = solve_trees(
-                graph.create_graph(
-                    root_costs[rows].max(axis=0, initial=0) * factors * self._closing_factors, margin_ms
-                ),
-                *arguments,
-                start_count,
-                _MINIMUM_GAIN,
-            )[0]
+            group_costs = root_costs[rows].max(axis=0, initial=0) * factors * self._closing_factors
+            roots, terminals, group_bounds_ms = self._roots[rows], is_terminal[rows], bounds_ms[rows]
+            if start_count and can_restrict and len(rows):
+                max_bounds_ms = MAX_BOUND_FACTOR * limiter_bounds_ms[rows]
+                group_costs, group_bounds_ms = graph.restrict_to_leases(
+                    group_costs, roots, terminals, group_bounds_ms, max_bounds_ms
+                )
+            arguments = roots, terminals, group_bounds_ms, self._trees[rows], start_count, _MINIMUM_GAIN
+            self._trees[rows] = solve_trees(graph.create_graph(group_costs, margin_ms), *arguments)[0]
 
         for rows in groups * (1 + is_optimizing):
             solve_group(rows, start_count)
@@ -308,7 +311,7 @@ class StandbyPlane:
             if self._is_opposed.sum() > old_count:
                 solve_group(rows, start_count)
         root_costs *= avoidance_factors
-        self._limiter = FanOutLimiter(plain_graph, self._roots, limiter_bounds_ms, root_costs)
+        self._limiter = FanOutLimiter(plain_graph, self._roots, limiter_bounds_ms, root_costs, graph.is_unleased)
         self._limit_expected_fan_out()
         # After that limit, the optimized trees can cost more than the old ones.
         if are_trees_valid and self._closing_factors.max(initial=1) > 1:
@@ -382,7 +385,10 @@ class StandbyPlane:
         is_local = is_main & (links["hop"] >= len(trunks)) & (state.nodes["rank"][links["target"]] != STANDBY)
         group_kbps = self._network.sum_by_site(np.bincount(links["source"], spare_kbps * is_local, len(state.nodes)))
         if len(short_trunks) or any(site_kbps[site] > group_kbps[site] for site in short_sites):
-            self._limiter.set_shortage(short_trunks, is_avoided, _SHORTAGE_MARGIN * self._get_main_egress_kbps())
+            # A further standby holds join headroom for less than a further lease.
+            is_lease_avoided = np.any(join_kbps) and self._graph.is_unleased.any()
+            is_closed = is_avoided | (self._graph.is_unleased & is_lease_avoided)
+            self._limiter.set_shortage(short_trunks, is_closed, _SHORTAGE_MARGIN * self._get_main_egress_kbps())
             budgets_kbps = _MAX_UTILIZATION * self._get_main_egress_kbps() - local_kbps
             free_kbps = self._limit_fan_out(trunk_kbps, np.maximum(budgets_kbps, site_kbps * (site_kbps <= group_kbps)))
             expected_kbps = np.bincount(self._graph.sources, self._estimate_trunk_spare(), len(free_kbps))
@@ -390,7 +396,8 @@ class StandbyPlane:
             expected_free_kbps = self._estimate_trunk_budgets_kbps() - expected_kbps
             np.subtract(expected_free_kbps, free_kbps, self._error_kbps, where=free_kbps < np.inf)
             self._error_kbps *= expected_kbps.any()
-            self._detach_subtrees(free_kbps < (_MAX_UTILIZATION - 1) * self._get_main_egress_kbps(), trunk_kbps)
+            if not is_lease_avoided:
+                self._detach_subtrees(free_kbps < (_MAX_UTILIZATION - 1) * self._get_main_egress_kbps(), trunk_kbps)
             short_sites = {site for site in short_sites if free_kbps[site] < 0 or site_kbps[site] <= group_kbps[site]}
         sites = [site for site in short_sites if 4 * len(self._standbys[site]) < np.diff(state.site_offsets)[site]]
         # A main standby without a group of edges would only have one more standby to feed.
@@ -401,6 +408,7 @@ class StandbyPlane:
             count, edge_count = len(self._standbys[site]), np.diff(state.site_offsets)[site]
             min_count = min(count * utilizations[self._standbys[site]].max(), edge_count / 4)
             self._min_standby_counts[site] = max(count + 1, math.ceil(min_count))
+        self._graph.lease_trunks(self._trees[(self._trees != old_trees) & (self._trees != NO_ARC)])
         return bool(sites) or not np.array_equal(old_trees, self._trees), bool(np.isin(short_trunks, self._trees).any())
 
     def add_standbys_for_joins(self) -> bool:

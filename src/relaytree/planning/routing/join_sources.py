@@ -51,7 +51,9 @@ def select_entry_sites(network: Network, graph: SiteGraph) -> Indexes:
     bounds_ms = np.full(len(sources), np.inf)
     np.minimum.at(bounds_ms, state.channels["origin_slot"], state.channels["delay_bound_ms"])
     has_standby = network.sum_by_site(state.nodes["rank"] == STANDBY) > 0
-    is_allowed = hops["is_usable"] & ~np.append(graph.is_avoided, True).take(hop_indexes, mode="clip")
+    is_allowed = hops["is_usable"] & ~np.append(graph.is_avoided | graph.is_unleased, True).take(
+        hop_indexes, mode="clip"
+    )
     is_allowed &= has_standby & has_standby[entry_sites]
     is_allowed &= hops["price"] < _MAX_PRICE_FRACTION * replaced_hops["price"]
     is_allowed &= detours_ms + 2 * IDLE_SCHEDULING_DELAY_MS <= _MAX_DETOUR_BOUND_FRACTION * bounds_ms[:, None]

@@ -11,6 +11,7 @@ from relaytree.model.sizing import LOAD_FIELDS, compute_required_kbps
 from relaytree.planning.availability.site_graph import SiteGraph
 from relaytree.planning.demand.demand import Demand
 from relaytree.planning.routing.congestion import FULL_COST_FACTOR, CongestionResolver
+from relaytree.planning.routing.lease_trimming import find_raising_moves, trim_leases
 from relaytree.planning.routing.tree_editor import Batch, TreeEditor
 from relaytree.planning.steiner.graph import NO_ARC, Tree
 from relaytree.planning.tables.network import Network
@@ -148,6 +149,8 @@ class Router:
         # The failure spare has priority. The trunk that a stream leaves may have to hold the spare for its new path.
         free_kbps = trunks["capacity_kbps"] - trunks["used_kbps"] - graph.trunk_spare_kbps
         is_full |= (free_kbps >= 0) & (free_kbps < added_kbps)
+        if network.tariffs.has_leases:  # A lease rises when the streams have grown, and not in advance.
+            is_full |= graph.estimate_free_lease_kbps() < added_kbps
         lacks_spare = (free_kbps >= 0) & (free_kbps + rate_kbps < added_kbps) & graph.trunk_spare_kbps.any()
         batch = editor.describe_channels(channels)
         trees = editor.solve_trees(graph.update_costs() + FULL_COST_FACTOR * graph.price_scale * is_full, batch, 1)[0]
@@ -167,6 +170,9 @@ class Router:
             free_kbps = _MAX_DETOUR_UTILIZATION * trunks["capacity_kbps"][trunk] - trunks["used_kbps"][trunk]
             rows = rows[np.cumsum(records["rate_kbps"][rows]) > free_kbps]
             trees[rows] = batch.trees[rows]
+        if self._network.tariffs.has_leases:
+            rows = find_raising_moves(self._network, self._graph, batch, trees)
+            trees[rows] = batch.trees[rows]
 
     def optimize_trees(self, channels: NDArray[Any], max_moved_fraction: float, step_count: int) -> Iterator[None]:
         """Move branches to lower the bill, within the move limit. Yields after each step; admits every channel."""
@@ -179,6 +185,12 @@ class Router:
         move_cost = self._compute_move_cost(self._move_threshold)
         start_count, search_count = min(max(self._graph.start_count // 3, 1), 4), self._graph.search_count
         finished_count = 0
+        if editor.is_lease_aware:
+            old_counts = editor.moved_count, editor.moved_trunk_count
+            trim_leases(self._network, self._graph, editor, min(limits - old_counts))
+            moved_counts += np.subtract((editor.moved_count, editor.moved_trunk_count), old_counts)
+            editor.moved_count, editor.moved_trunk_count = old_counts
+            yield
         for batch in editor.iterate_batches(channels):
             # The editor has counted the moves for new demand and new roles, which the same epoch reports.
             limit, trunk_limit = limits - moved_counts - (editor.moved_count, editor.moved_trunk_count)

@@ -8,7 +8,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from relaytree.model.node_plan import NO_NODE
-from relaytree.planning.availability.site_graph import MARGIN_SHARES, SiteGraph
+from relaytree.planning.availability.site_graph import MARGIN_SHARES, UNLEASED_PRICE_FACTOR, SiteGraph
 from relaytree.planning.jit.parallel import map_batches
 from relaytree.planning.routing.replanning import (
     OPTIONS_DTYPE,
@@ -68,6 +68,7 @@ class TreeEditor:
     def __init__(self, network: Network, graph: SiteGraph, settings: PlannerSettings, strategy: Strategy) -> None:
         self._network, self._graph, self._strategy = network, graph, strategy
         self._is_protected = settings.protection != Protection.NONE
+        self.is_lease_aware = network.tariffs.has_leases and strategy.solve_trees is Strategy.solve_trees
         self.now_s, self.session_duration_s = 0.0, 600.0
         self.moved_count = self.moved_trunk_count = 0  # Since the last epoch.
 
@@ -103,7 +104,39 @@ class TreeEditor:
     def solve_trees(
         self, costs: Floats, batch: Batch, start_counts: Any, minimum_gain: float = 0.0, is_standby_avoided: bool = True
     ) -> tuple[Tree, Floats]:
-        """Return the trees of `batch` for these trunk costs, and the trees' costs."""
+        """Return the trees of `batch` for these trunk costs, and the trees' costs.
+
+        The solver would take the fastest path wherever its cheap one is late, so it first gets no unleased trunk.
+        """
+        graph, options = self._graph, (minimum_gain, is_standby_avoided)
+        if not graph.is_unleased.any():
+            return self.solve_unrestricted_trees(costs, batch, start_counts, *options)
+        trees, tree_costs = batch.trees.copy(), np.zeros(len(batch.trees))
+        start_counts, leased_costs = (
+            np.broadcast_to(start_counts, len(trees)),
+            np.where(graph.is_unleased, np.inf, costs),
+        )
+        is_unavailable = np.append(costs > UNLEASED_PRICE_FACTOR * graph.price_scale, False)
+        # An extension moves no branch.
+        is_kept = np.append(graph.is_unleased, False)[trees].any(axis=1) & (start_counts == 0)
+        is_pending = ~is_kept
+        for has_detour in (False, True):
+            rows, counts = batch.select_rows(is_pending), start_counts[is_pending]
+            detours_ms = graph.compute_lease_detours_ms(rows.channels, rows.bounds_ms)
+            rows.bounds_ms[:] += detours_ms * (has_detour & (rows.hop_margins_ms > 0))
+            trees[is_pending], tree_costs[is_pending] = self.solve_unrestricted_trees(
+                leased_costs, rows, counts, *options
+            )
+            is_missing = batch.is_terminal & (trees == NO_ARC) & (np.arange(trees.shape[1]) != batch.roots[:, None])
+            is_pending &= (is_missing | is_unavailable[trees]).any(axis=1)
+        is_pending |= is_kept
+        rows, counts = batch.select_rows(is_pending), start_counts[is_pending]
+        trees[is_pending], tree_costs[is_pending] = self.solve_unrestricted_trees(costs, rows, counts, *options)
+        return trees, tree_costs
+
+    def solve_unrestricted_trees(
+        self, costs: Floats, batch: Batch, start_counts: Any, minimum_gain: float = 0.0, is_standby_avoided: bool = True
+    ) -> tuple[Tree, Floats]:
         trees, tree_costs = np.empty_like(batch.trees), np.empty(len(batch.trees))
         standby_trunks = self._graph.standby_trunks if is_standby_avoided else {}
         roots = np.where(np.isin(batch.roots, [*standby_trunks, *self._graph.avoidances]), batch.roots, NO_SITE)

@@ -1,0 +1,121 @@
+"""Moves channels off trunks that exceed a lower lease by little, into the free part of other leases."""
+
+from collections.abc import Iterator
+
+import numpy as np
+from numpy.typing import NDArray
+
+from relaytree.planning.availability.site_graph import MAX_LEASE_UTILIZATION, SiteGraph
+from relaytree.planning.routing.tree_editor import Batch, TreeEditor
+from relaytree.planning.steiner.graph import NO_ARC, Floats, Tree
+from relaytree.planning.tables.network import Network
+
+# A channel adds at most this multiple of its mean rate to a trunk, and removes at least its mean rate.
+_ADDED_RATE_FACTOR = 1.3
+# A trunk is trimmed by at most this share of its traffic. The channels that are tried have this multiple of that rate.
+_MAX_TRIMMED_SHARE, _CANDIDATE_RATE_FACTOR = 0.6, 6.0
+_FULL_COST_FACTOR = 10.0
+_MAX_TRUNK_COUNT = 100
+# A first plan also tries this many parallel trunks, if their further lease costs at most this share of the saving.
+# Few sites can pass an origin's channels on in time, so more of its trunks are tried.
+_MAX_PURCHASE_COUNT, _MAX_ORIGIN_PURCHASE_COUNT, _MAX_PURCHASE_SHARE = 4, 40, 0.8
+_SEED = 1
+
+
+def trim_leases(network: Network, graph: SiteGraph, editor: TreeEditor, max_moved_count: float) -> bool:
+    """Move at most `max_moved_count` trunk branches, where each saves the most. Return whether any did move.
+
+    Without a limit, as in a first plan, the channels may also take a further lease that costs less than they save.
+    """
+    tariffs, rng, has_moved = network.tariffs, np.random.default_rng(_SEED), False
+    promised_kbps = graph.estimate_promised_kbps()
+    leased_kbps = tariffs.round_up(promised_kbps / MAX_LEASE_UTILIZATION)
+    goals_kbps = np.maximum(tariffs.find_lower_leases(leased_kbps), graph.prepaid_kbps)
+    savings = network.trunks["price"] * (leased_kbps - goals_kbps) * (goals_kbps > 0)
+    excess_kbps = promised_kbps - MAX_LEASE_UTILIZATION * goals_kbps
+    is_trimmed = (savings > 0) & (excess_kbps < _MAX_TRIMMED_SHARE * network.sum_by_trunk(network.links["rate_kbps"]))
+    # A lease that is not exceeded yet must not rise, so it comes first.
+    is_exceeded, trunks = promised_kbps > goals_kbps, np.flatnonzero(is_trimmed)
+    for trunk in trunks[np.lexsort((excess_kbps[trunks] / savings[trunks], is_exceeded[trunks]))][:_MAX_TRUNK_COUNT]:
+        rate_kbps = graph.estimate_promised_kbps()[trunk] - MAX_LEASE_UTILIZATION * goals_kbps[trunk]
+        channels = rng.permutation(network.find_channels_on(np.empty(0, np.intp), np.array([trunk])))
+        sums_kbps = np.cumsum(network.state.channels["rate_kbps"][channels])
+        batch = editor.describe_channels(channels[: np.searchsorted(sums_kbps, _CANDIDATE_RATE_FACTOR * rate_kbps) + 1])
+        can_buy = max_moved_count == np.inf and is_exceeded[trunk] and graph.prepaid_kbps[trunk] == 0
+        for free_kbps in _iterate_free_rates(network, graph, trunk, rate_kbps, savings[trunk] * can_buy):
+            trees, rows = _find_detours(network, graph, editor, batch, trunk, rate_kbps, free_kbps)
+            moved_count = np.count_nonzero((trees != batch.trees)[rows] & (trees[rows] != NO_ARC))
+            if 0 < moved_count <= max_moved_count:
+                editor.apply_trees(batch.channels[rows], trees[rows])
+                max_moved_count, has_moved = max_moved_count - moved_count, True
+                break
+    return has_moved
+
+
+def _iterate_free_rates(
+    network: Network, graph: SiteGraph, trunk: int, excess_kbps: float, saving: float
+) -> Iterator[Floats]:
+    """Yield the free rates of the current leases, and then those with one further lease beside `trunk`."""
+    yield graph.estimate_free_lease_kbps()
+    tariffs, promised_kbps, trunks = network.tariffs, graph.estimate_promised_kbps(), network.trunks
+    leased_kbps = tariffs.round_up((promised_kbps + _ADDED_RATE_FACTOR * excess_kbps) / MAX_LEASE_UTILIZATION)
+    costs = trunks["price"] * (leased_kbps - tariffs.round_up(promised_kbps))
+    # The trunks out of a site without edges are alternatives too, because all carry its origins' channels.
+    has_edges = np.diff(network.state.site_offsets)[graph.sources[trunk]] > 0
+    sites, count = (graph.targets, _MAX_PURCHASE_COUNT) if has_edges else (graph.sources, _MAX_ORIGIN_PURCHASE_COUNT)
+    candidates = np.flatnonzero((sites == sites[trunk]) & (costs > 0) & (costs < _MAX_PURCHASE_SHARE * saving))
+    for candidate in candidates[np.argsort(costs[candidates], kind="stable")][:count]:
+        free_kbps, max_kbps = (
+            graph.estimate_free_lease_kbps(),
+            min(leased_kbps[candidate], trunks["capacity_kbps"][candidate]),
+        )
+        free_kbps[candidate] = MAX_LEASE_UTILIZATION * max_kbps - promised_kbps[candidate]
+        yield free_kbps
+
+
+def _find_detours(
+    network: Network,
+    graph: SiteGraph,
+    editor: TreeEditor,
+    batch: Batch,
+    trunk: int,
+    excess_kbps: float,
+    free_kbps: Floats,
+) -> tuple[Tree, list[int]]:
+    """Return trees without `trunk`, and rows of them that remove `excess_kbps` and fit `free_kbps`, if any do."""
+    rates_kbps, is_full = (
+        network.state.channels["rate_kbps"][batch.channels],
+        free_kbps < _ADDED_RATE_FACTOR * excess_kbps,
+    )
+    costs = graph.update_costs() * np.where(is_full, _FULL_COST_FACTOR, 1)
+    costs[(graph.is_unleased & is_full) | graph.is_avoided], costs[trunk] = np.inf, np.inf
+    trees, rows = editor.solve_unrestricted_trees(costs, batch, 0)[0], []
+    is_complete = ~(batch.is_terminal & (batch.trees != NO_ARC) & (trees == NO_ARC)).any(axis=1)
+    move_counts = np.count_nonzero(trees != batch.trees, axis=1)
+    for row in np.argsort(move_counts / rates_kbps, kind="stable").tolist():
+        if (
+            excess_kbps > 0
+            and is_complete[row]
+            and _claim_rate(free_kbps, batch.trees[row], trees[row], rates_kbps[row])
+        ):
+            rows.append(row)
+            excess_kbps -= rates_kbps[row]
+    return trees, rows if excess_kbps <= 0 else []
+
+
+def _claim_rate(free_kbps: Floats, old_tree: Tree, tree: Tree, rate_kbps: float) -> bool:
+    """Subtract a channel from `free_kbps` of the trunks that `tree` adds, if it fits all. Return whether it does."""
+    added_trunks = tree[(tree != old_tree) & (tree != NO_ARC)]
+    if (free_kbps[added_trunks] < _ADDED_RATE_FACTOR * rate_kbps).any():
+        return False
+    free_kbps[added_trunks] -= _ADDED_RATE_FACTOR * rate_kbps
+    return True
+
+
+def find_raising_moves(network: Network, graph: SiteGraph, batch: Batch, trees: Tree) -> NDArray[np.intp]:
+    """Return the rows of `trees` that would raise a lease, beside the others."""
+    rates_kbps, free_kbps = network.state.channels["rate_kbps"][batch.channels], graph.estimate_free_lease_kbps()
+    rows = np.flatnonzero((trees != batch.trees).any(axis=1)).tolist()
+    return np.array(
+        [row for row in rows if not _claim_rate(free_kbps, batch.trees[row], trees[row], rates_kbps[row])], np.intp
+    )
