@@ -408,7 +408,7 @@ class Planner:
         if self.network.tariffs.has_leases:
             headrooms = self.network.state.headrooms[: self.network.link_count]
             rates_kbps = sum(headrooms[f"{kind}_kbps"] for kind in ("protection", "join", "deputy", "heal"))
-            self.graph.trunk_headroom_kbps = self.network.sum_by_trunk(np.asarray(rates_kbps))
+            self.graph.record_headroom(self.network.sum_by_trunk(np.asarray(rates_kbps)))
 
     def _iterate_protection(
         self, branches: Records, is_short: NDArray[np.bool_] | None, step_count: int

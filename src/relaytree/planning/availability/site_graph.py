@@ -50,6 +50,7 @@ class SiteGraph:
         self.trunk_spare_kbps = np.zeros(len(self.sources))  # The failure spare, which trees should leave free.
         self.trunk_factors = np.ones(len(self.sources))  # Of the prices: the burst headroom that lanes expect.
         self.trunk_headroom_kbps = np.zeros(len(self.sources))  # All that a lease must cover beside `used_kbps`.
+        self._sized_kbps = np.zeros(len(self.sources))  # The `used_kbps` for which it was sized.
         self.prepaid_kbps = network.tariffs.committed_kbps  # Also a lease whose term runs on.
         self.is_unleased = np.zeros(len(self.sources), np.bool_)  # Closed by `lanes.leased_trunks`.
         self._is_emptying, self.has_unplanned_lease = self.is_unleased.copy(), False
@@ -157,6 +158,16 @@ class SiteGraph:
 
     def estimate_promised_kbps(self) -> Floats:
         return np.asarray(self._network.trunks["used_kbps"].round() + self.trunk_headroom_kbps)
+
+    def record_headroom(self, headroom_kbps: Floats) -> None:
+        self.trunk_headroom_kbps, self._sized_kbps = headroom_kbps, self._network.trunks["used_kbps"].copy()
+
+    def estimate_max_used_kbps(self) -> Floats:
+        """Return the `used_kbps` that fit the next epoch's leases, if the spare grows as much as the traffic has."""
+        network = self._network
+        leased_kbps = np.maximum(network.tariffs.round_up(self.estimate_promised_kbps()), network.lease_targets_kbps)
+        growth_kbps = (network.trunks["used_kbps"] - self._sized_kbps).clip(0)
+        return np.asarray(leased_kbps - self.trunk_headroom_kbps - growth_kbps)
 
     def estimate_free_lease_kbps(self) -> Floats:
         """Return what moves may add to each trunk without raising the least lease for its current rate."""

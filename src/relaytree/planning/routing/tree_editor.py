@@ -240,4 +240,9 @@ class TreeEditor:
             added_channels = largest_channels if is_largest_added else channels
             self._network.reserve_overlaps(int(state.channels["branch_count"][channels].sum()))
             arguments = channels.astype(np.int32), added_channels.astype(np.int32), self.now_s + _WIDENING_DURATION_S
-            widen_paths(self._network.state, *arguments, _MAX_WIDENED_UTILIZATION)
+            capacities_kbps = state.hops["capacity_kbps"].copy()
+            if self._network.tariffs.has_leases:  # This headroom is too brief to buy a further size.
+                trunks = np.flatnonzero(self._network.tariffs.has_sizes)
+                max_kbps = self._graph.estimate_max_used_kbps()
+                capacities_kbps[trunks] = np.minimum(capacities_kbps[trunks], max_kbps[trunks])
+            widen_paths(self._network.state, *arguments, _MAX_WIDENED_UTILIZATION, capacities_kbps)
