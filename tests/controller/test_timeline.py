@@ -10,7 +10,12 @@ import pytest
 
 from relaytree.controller.admin.problems import Finding, ProblemKind, ProblemTable
 from relaytree.controller.admin.timeline import store
-from relaytree.controller.admin.timeline.changes import has_changes, list_epoch_changes, list_publisher_changes
+from relaytree.controller.admin.timeline.changes import (
+    has_changes,
+    list_epoch_changes,
+    list_publisher_changes,
+    list_replaced_publishers,
+)
 from relaytree.controller.admin.timeline.downstream import add_downstream_sites
 from relaytree.controller.admin.timeline.entry import Scope, TimelineEntry, create_node_scope, create_scope
 from relaytree.controller.admin.timeline.query import parse_query, search_timeline
@@ -18,6 +23,7 @@ from relaytree.controller.admin.timeline.store import SavedTimeline, Timeline
 from relaytree.model.credentials import Credential
 from relaytree.model.directives import AudienceEvent, Directives
 from relaytree.model.errors import InputError
+from relaytree.model.input_health import InputHealth
 from relaytree.model.node_plan import NO_NODE, PRIMARY_SOURCE
 from relaytree.model.origin_assignment import OriginAssignment
 from relaytree.model.plan import create_empty_plan
@@ -226,3 +232,15 @@ def test_publisher_changes_are_recorded_once_and_not_for_a_silent_origin(plan):
     assert record_report(0) == record_report() == []
     timeline.add_saved_entries(timeline.unsaved_entries)
     assert record_report(1) == [("publisher_disconnected", 0), ("publisher_connected", 1)]
+
+
+def test_new_sender_of_a_channel_is_recorded(plan):
+    def create_report(*senders):
+        inputs = [
+            InputHealth(index, "main", "udp", "active", sender, (), False, "") for index, sender in enumerate(senders)
+        ]
+        return NodeReport(0, 1, 1, input_health=msgspec.msgpack.encode(inputs))
+
+    reports = create_report("192.0.2.1", "192.0.2.1", None), create_report("192.0.2.1", "192.0.2.9", "192.0.2.1")
+    [entry] = list_replaced_publishers(plan, *reports, NOW_S)
+    assert (entry.kind, entry.scope.channel, entry.detail) == ("publisher_replaced", 1, "192.0.2.1 -> 192.0.2.9")

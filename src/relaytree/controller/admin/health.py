@@ -23,7 +23,7 @@ from relaytree.controller.admin.problem_checks import (
     list_late_pairs,
 )
 from relaytree.controller.admin.problems import Finding, Health, ProblemKind, ProblemTable
-from relaytree.controller.admin.timeline.changes import list_publisher_changes
+from relaytree.controller.admin.timeline.changes import list_publisher_changes, list_replaced_publishers
 from relaytree.controller.admin.timeline.downstream import DownstreamSites
 from relaytree.controller.admin.timeline.entry import create_node_scope
 from relaytree.controller.planner.replica import PlannerReplica
@@ -98,8 +98,7 @@ class HealthMonitor:
         self._unserved_viewer_counts: dict[tuple[int, int], int] = {}  # Of the pairs that no other problem explains.
 
     async def run(self) -> None:
-        # A publisher that reconnects at once would be missing from the samples.
-        self._replica.handle_publisher_change = lambda report: self._record_publishers({report.node: report})
+        self._replica.handle_origin_report = self._handle_origin_report
         await asyncio.gather(self._sample_health(), self._sample_demand(), self._save_problems())
 
     def evaluate_health(self) -> Health:
@@ -142,6 +141,18 @@ class HealthMonitor:
         self._unserved.add_sample({node: report.state for node, report in reports.items()})
         self._count_unserved_viewers(plan, reports)
         return self._downstream_sites.extend_findings(plan, find_problems(self._collect_observations(plan, reports)))
+
+    def _handle_origin_report(self, previous: NodeReport, report: NodeReport) -> None:
+        """A publisher that reconnects at once would be missing from the samples."""
+        if previous.published_channels != report.published_channels:
+            self._record_publishers({report.node: report})
+        if (
+            previous.input_health != report.input_health
+            and self._replica.planning.is_leader
+            and self._replica.saved.plan
+        ):
+            entries = list_replaced_publishers(self._replica.saved.plan, previous, report, time.time())
+            self._problems.timeline.add_unsaved_entries(entries)
 
     def _record_publishers(self, reports: Mapping[int, NodeReport]) -> None:
         if self._replica.planning.is_leader and (plan := self._replica.saved.plan) is not None:

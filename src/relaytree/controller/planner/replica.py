@@ -68,7 +68,7 @@ class PlannerReplica:
         self.epoch_loss: EpochLoss | None = None  # The latest that is known.
         self._initial_topology = initial_topology
         self.get_leader_silence_s: Callable[[], float] = lambda: math.inf
-        self.handle_publisher_change: Callable[[NodeReport], None] = lambda _report: None
+        self.handle_origin_report: Callable[[NodeReport, NodeReport], None] = lambda _previous, _report: None
         self.get_leader_name: Callable[[], str | None] = lambda: None
         self._clock = StallAwareClock()
         self._detector = FailureDetector(self.router, random.Random(), frontend_sites)
@@ -194,8 +194,8 @@ class PlannerReplica:
             previous = self.planning.reports.reports.get(report.state.node)
             if self.planning.add_report(report):
                 self.received_report_count += 1
-                if previous is not None and previous.state.published_channels != report.state.published_channels:
-                    self.handle_publisher_change(report.state)
+                if previous is not None and (previous.state.published_channels or report.state.published_channels):
+                    self.handle_origin_report(previous.state, report.state)
                 is_blocked = bool(report.state.blocked_channels)
                 self._detector.set_suspicions(report.state.node, report.state.suspected_sources, is_blocked)
                 if report.cut_sites:

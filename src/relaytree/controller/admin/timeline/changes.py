@@ -8,6 +8,7 @@ from datetime import UTC, datetime
 from functools import partial
 from operator import attrgetter
 
+from relaytree.controller.admin.input_table import iterate_inputs
 from relaytree.controller.admin.timeline.downstream import MAX_TRACED_RESOURCE_COUNT, add_downstream_sites
 from relaytree.controller.admin.timeline.entry import ChangeKind, Scope, TimelineEntry, create_node_scope, create_scope
 from relaytree.controller.admin.timeline.store import Publisher
@@ -58,6 +59,27 @@ def list_publisher_changes(
         )
         for channel, origin in sorted(changed_publishers)
         if origin in origins
+    ]
+    return [_create_entry(change, time_s) for change in changes]
+
+
+def list_replaced_publishers(
+    plan: Plan, previous: NodeReport, report: NodeReport, time_s: float
+) -> list[TimelineEntry]:
+    """Compare two reports of one origin."""
+    old, new = (
+        {(health.channel, health.role): health.sender for _, health in iterate_inputs(plan, {side.node: side})}
+        for side in (previous, report)
+    )
+    changes = [
+        (
+            ChangeKind.PUBLISHER_REPLACED,
+            plan.topology.channels[key[0]].name,
+            create_scope(key[0], [report.node]),
+            f"{old[key]} -> {sender}",
+        )
+        for key, sender in new.items()
+        if sender and old.get(key) not in (None, sender)
     ]
     return [_create_entry(change, time_s) for change in changes]
 

@@ -24,6 +24,7 @@ class ChangeKind(StrEnum):
     LEADER_CHANGE = "leader_change", "new leader"
     PUBLISHER_CONNECTED = "publisher_connected", "publishers connected"
     PUBLISHER_DISCONNECTED = "publisher_disconnected", "publishers disconnected or idle"
+    PUBLISHER_REPLACED = "publisher_replaced", "publishers replaced by another sender"
     FAILOVER = "failover", "channels changed their origin"
     DRAIN = "drain", "drained"
     UNDRAIN = "undrain", "back in service"
