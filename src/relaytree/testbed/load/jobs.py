@@ -25,6 +25,9 @@ _PAIRS_PER_WORKER, _MAX_RECONNECTION_WORKER_COUNT = 150, 4
 _PEAK_SAMPLE_COUNT = 5
 # The mean rate of cold joins in a cluster of 1,200 edges. Four times as many overload the load workers themselves.
 _INITIAL_JOINS_PER_S = 500
+# In a larger local cluster, a join finds every process on its path with cold caches. With 1,216 nodes, 500 joins a
+# second would take over half of 32 cores. See journal/testbed-at-scale.md.
+_MAX_NODE_COUNT_AT_FULL_JOIN_RATE = 350
 
 
 class PublisherJob(msgspec.Struct, frozen=True):
@@ -142,7 +145,8 @@ def _create_format_jobs(
 def compute_warm_up_s(scenario: Scenario, settings: LoadSettings) -> float:
     """Return a warm-up whose first half is long enough for the joins of time 0."""
     pair_count = len(Scenario(scenario.topology, settings.select_played_demand(scenario)).get_demand_at(0))
-    return max(DEFAULT_WARM_UP_S, math.ceil(2 * pair_count / _INITIAL_JOINS_PER_S))
+    joins_per_s = _INITIAL_JOINS_PER_S * min(1.0, _MAX_NODE_COUNT_AT_FULL_JOIN_RATE / len(scenario.topology.nodes))
+    return max(DEFAULT_WARM_UP_S, math.ceil(2 * pair_count / joins_per_s))
 
 
 def _create_publisher_jobs(topology: Topology, channel_index: int, urls: Mapping[int, str]) -> list[PublisherJob]:
