@@ -510,3 +510,13 @@ def test_distant_site_that_still_receives_frames_is_awaited(seed):
         cluster.detector.set_suspicions(reporter, [ORIGIN])
     cluster.run_for(2)
     assert not any(nodes for nodes, _ in cluster.verdicts)
+
+
+@pytest.mark.parametrize("seed", range(5))
+@pytest.mark.parametrize("is_lost", [True, False])
+def test_frontends_notice_of_a_silent_site_starts_a_probe_round(seed, is_lost):
+    cluster = Cluster(seed)
+    (cluster.silent_nodes if is_lost else cluster.unmanaged_nodes).update(SITE_1)
+    cluster.detector.record_silent_nodes(SITE_1[:2], cluster.now_s)
+    cluster.run_for(0.6)
+    cluster.assert_verdicts(*[(SITE_1, [])] * is_lost)

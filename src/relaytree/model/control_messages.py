@@ -119,6 +119,7 @@ class FrontendState(_Message):
     connections: dict[NodeIndex, bool] = {}  # True: the node connected. False: its connection closed.
     reports: list[SequencedReport] = []
     probe_results: list[ProbeResult] = []
+    silent_nodes: list[NodeIndex] = []  # A few of each large site from which no message arrives any more.
     confirmation_requests: dict[str, Counter] = {}  # As in `ConfirmationBatch`.
     delay_frame_counts: list[Counter] = []  # The sum of the nodes' delay reports.
     credentials: tuple[Credential, ...] = ()  # In a connection's first message: the latest that were saved.

@@ -143,6 +143,7 @@ class FailureDetector:
         self._trunk_return_times_s: dict[SitePair, float] = {}
         self._cut_report_times_s: dict[SitePair, float] = {}
         self._suspicions: dict[int, list[int]] = {}  # Sources by reporter.
+        self._silence_times_s: dict[int, float] = {}  # By node: when a frontend named it as one of a silent site.
         self._blocked_reporters: set[int] = set()
         self._partitions = SitePartitions(self._start_data_probe, self._choose_remote_witness, self._is_in_service)
         self.crash_checks = CrashChecks(self._start_witness_probe)
@@ -213,6 +214,11 @@ class FailureDetector:
             for neighbor in self._neighbor_sites[site]:
                 if self._topology.sites[neighbor].name in site_names:
                     self._cut_report_times_s[site, neighbor] = now_s
+
+    def record_silent_nodes(self, nodes: Collection[int], now_s: float) -> None:
+        """They start a probe round as a suspicion does."""
+        self._silence_times_s |= dict.fromkeys(nodes, now_s)
+        self._has_new_suspicion = True
 
     def set_suspicions(self, reporter: int, sources: list[int], is_blocked: bool = False) -> None:
         """`is_blocked`: the reporter has viewers of a channel that no parent has admitted."""
@@ -332,6 +338,12 @@ class FailureDetector:
             suspects = candidates.setdefault(self._get_probe_round_key(node), {})
             if len(suspects) < MAX_SUSPECTS_PER_PROBE_ROUND:
                 suspects.setdefault((node, nodes[node].site), None)
+        silence_times_s, self._silence_times_s = self._silence_times_s, {}
+        for node in filter(self._is_in_service, silence_times_s):
+            witness = self._choose_remote_witness(node)
+            if now_s < silence_times_s[node] + SCAN_INTERVAL_S and witness is not None:
+                suspects = candidates.setdefault(self._get_probe_round_key(node), {})
+                suspects.setdefault((node, nodes[witness].site), witness)
         suspected_keys = set(candidates)
         # An origin without viewers has no child to suspect it. Its whole site may be silent, so another site probes it.
         for node in filter(self._is_in_service, self.successor_checks.list_silent_origins()):

@@ -14,6 +14,7 @@ import structlog
 from relaytree.controller.clock import StallAwareClock
 from relaytree.controller.frontend.distributor import Distributor, NodeSession
 from relaytree.controller.frontend.planner_link import PlannerLink
+from relaytree.controller.frontend.silent_sites import SilentSiteDetector
 from relaytree.controller.report_table import ReportTable, count_report_entries, find_report_error, restrict_report
 from relaytree.controller.timing import BATCH_DELAY_S, DISCONNECTION_TIMEOUT_S, PING_TIMEOUT_S, TICK_INTERVAL_S
 from relaytree.model.confirmation_messages import Confirmation, ConfirmationRequest
@@ -85,6 +86,7 @@ class Frontend:
         self._sessions: dict[str, NodeSession] = {}  # By name, including nodes that the topology does not have.
         self._receipts: deque[EpochReceipt] = deque(maxlen=MAX_RECEIPT_COUNT)
         self._reports = ReportTable()
+        self._silent_sites = SilentSiteDetector()
         self._probes: dict[int, _ForwardedProbe] = {}
         self._probe_ids = itertools.count()
         self._flush_timer: asyncio.TimerHandle | None = None
@@ -322,6 +324,7 @@ class Frontend:
                 self._complete_probe(probe_id, ProbeOutcome.NOT_CONNECTED)
             elif now_s >= probe.deadline_s:
                 self._complete_probe(probe_id, ProbeOutcome.NO_ANSWER)
+        self._report_silent_sites(now_s)
         self.distributor.retry_congested_sessions()
         has_new_request = self.distributor.update_start_request()
         earliest_time_s = now_s - DISCONNECTION_TIMEOUT_S
@@ -332,6 +335,13 @@ class Frontend:
             if has_new_request and link.connection is not None:
                 link.flush_pending()  # The planner learns of a node's connection before it grants its start.
                 link.connection.send(self.distributor.start_request)
+
+    def _report_silent_sites(self, now_s: float) -> None:
+        nodes = () if self.distributor.builder is None else self.distributor.builder.plan.topology.nodes
+        if suspects := self._silent_sites.find_suspects(self.distributor.sessions, nodes, now_s):
+            for link in self.links:
+                link.pending.silent_nodes += suspects
+            self._schedule_flush()
 
     def _update_leader_contact(self, now_s: float) -> None:
         self.has_leader = any(link.is_leader(now_s) for link in self.links)

@@ -202,7 +202,9 @@ class PlannerReplica:
                     self._detector.record_cut_sites(report.state.node, report.cut_sites, self._clock.get_time_s())
         if state.delay_frame_counts:
             self.delay_frame_counts = add_histograms(self.delay_frame_counts, state.delay_frame_counts)
-        if state.reports or state.probe_results or state.connections:
+        if state.silent_nodes:
+            self._detector.record_silent_nodes(state.silent_nodes, self._clock.get_time_s())
+        if state.reports or state.probe_results or state.connections or state.silent_nodes:
             self._advance_detector()
 
     def _advance_detector(self) -> None:
