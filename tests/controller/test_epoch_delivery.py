@@ -54,6 +54,9 @@ async def test_epoch_that_does_not_affect_a_node_waits_for_its_next_request(monk
     directives = msgspec.structs.replace(plan.directives, drained_nodes=frozenset({WAITING_EDGE}))
     await apply_delta(compute_delta(base, dataclasses.replace(base, epoch=4, directives=directives)))
     assert list_epochs(EDGE) == [3, 4]
+    await apply_delta(PlanDelta(5, lost_nodes=frozenset({WAITING_EDGE})))
+    await apply_delta(PlanDelta(6, lost_nodes=frozenset()))
+    assert list_epochs(EDGE) == [3, 4, 5]  # A loss concerns every node, unlike the return of an edge.
     task.cancel()
 
 

@@ -13,9 +13,9 @@ FAULT_TIME_S, TICKS_PER_REPORT = 5.0, round(REPORT_INTERVAL_S / TICK_INTERVAL_S)
 
 
 def collect_notices(seed, site_size, paused_count):
-    """Return the times and suspects of all notices. The first `paused_count` nodes of site 0 stop sending."""
+    """Return the times and suspects of all notices. The first `paused_count` nodes, of eight sites, stop sending."""
     generator, detector, notices = random.Random(seed), SilentSiteDetector(), []
-    nodes = [SimpleNamespace(site=index // site_size) for index in range(2 * site_size)]
+    nodes = [SimpleNamespace(site=index // site_size) for index in range(8 * site_size)]
     sessions = {node: SimpleNamespace(last_message_time_s=0.0) for node in range(len(nodes))}
     phases = [generator.randrange(TICKS_PER_REPORT) for _ in nodes]
     for tick in range(8 * TICKS_PER_REPORT):
@@ -36,6 +36,6 @@ def test_large_site_is_named_once_and_before_a_child_of_a_sparse_link_suspects_i
 
 
 @pytest.mark.parametrize("seed", range(5))
-@pytest.mark.parametrize(("site_size", "paused_count"), [(20, 0), (20, 3), (MIN_SESSION_COUNT - 1,) * 2])
-def test_working_or_small_site_is_not_named(seed, site_size, paused_count):
+@pytest.mark.parametrize(("site_size", "paused_count"), [(20, 0), (20, 3), (20, 160), (MIN_SESSION_COUNT - 1,) * 2])
+def test_working_or_small_site_is_not_named_and_none_in_a_general_silence(seed, site_size, paused_count):
     assert collect_notices(seed, site_size, paused_count) == []

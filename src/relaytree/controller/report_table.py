@@ -101,6 +101,7 @@ def find_report_error(report: SequencedReport, node: int, topology: Topology) ->
     channels += *state.published_channels, *state.failed_switchovers, *state.final_sequences, *descriptors
     nodes = [*state.excess_kbps, *state.floor_kbps, *state.rate_requests, *state.short_sources, *state.shed_sources]
     nodes += *state.closed_sources, *state.suspected_sources, *state.slow_sources_ms, *state.lagging_sources
+    nodes += state.quiet_sources
     nodes += *state.detour_parents.values(), *state.speculative_limits_kbps, *state.measured_capacities_kbps
     integers = [state.child_subscription_count, *words[1::2], *state.excess_kbps.values(), *state.floor_kbps.values()]
     integers += [rate_kbps for request in state.rate_requests.values() for rate_kbps in request]

@@ -73,6 +73,22 @@ def test_paused_parent_is_suspected_in_time(seed, fps, max_silence_s):
     assert all(sink.refusal is None and sink.frame_time_s > overlay.network.now_s - DELAY_BOUND_S for sink in sinks)
 
 
+@pytest.mark.parametrize("seed", range(5))
+def test_quiet_trunk_link_is_reported_before_it_is_suspected_and_keeps_its_channels(seed):
+    overlay, _ = start_overlay(8, seed=seed)
+    overlay.network.run_for(AVOIDANCE_DURATION_S + overlay.generator.random())
+    leaf, reports = overlay.get_process(LEAF).core, []
+    leaf.set_report_callback(lambda: reports.append(leaf.create_report(is_snapshot=False)))
+    overlay.network.run_for(2.0)
+    assert not any(report.quiet_sources for report in reports)
+    overlay.network.pause_process(RELAY, 5.0)
+    overlay.network.run_for(0.27)
+    assert (reports[-1].quiet_sources, reports[-1].suspected_sources) == ((RELAY,), [])
+    assert overlay.get_parents(LEAF) == [RELAY]
+    overlay.network.run_for(0.25)
+    assert (reports[-1].quiet_sources, reports[-1].suspected_sources) == ((), [RELAY])
+
+
 def test_parent_closes_the_sparse_link_of_a_silent_child():
     overlay, _ = start_overlay(1)
     overlay.network.pause_process(LEAF, 10.0)

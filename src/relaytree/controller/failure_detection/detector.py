@@ -17,7 +17,7 @@ Each trunk is also *checked* periodically, because an idle one has no reporter. 
 
 import math
 import random
-from collections.abc import Callable, Collection
+from collections.abc import Callable, Collection, Iterator
 from dataclasses import dataclass, field
 from functools import partial
 from itertools import filterfalse, product
@@ -143,7 +143,7 @@ class FailureDetector:
         self._trunk_return_times_s: dict[SitePair, float] = {}
         self._cut_report_times_s: dict[SitePair, float] = {}
         self._suspicions: dict[int, list[int]] = {}  # Sources by reporter.
-        self._silence_times_s: dict[int, float] = {}  # By node: when a frontend named it as one of a silent site.
+        self._silences: dict[tuple[int, int | None], float] = {}  # Times, by the arguments of `record_silent_nodes`.
         self._blocked_reporters: set[int] = set()
         self._partitions = SitePartitions(self._start_data_probe, self._choose_remote_witness, self._is_in_service)
         self.crash_checks = CrashChecks(self._start_witness_probe)
@@ -215,9 +215,9 @@ class FailureDetector:
                 if self._topology.sites[neighbor].name in site_names:
                     self._cut_report_times_s[site, neighbor] = now_s
 
-    def record_silent_nodes(self, nodes: Collection[int], now_s: float) -> None:
-        """They start a probe round as a suspicion does."""
-        self._silence_times_s |= dict.fromkeys(nodes, now_s)
+    def record_silent_nodes(self, nodes: Collection[int], now_s: float, reporter: int | None = None) -> None:
+        """Take an early sign from a child, or else from a frontend. It starts a probe round unless one is running."""
+        self._silences |= {(node, reporter): now_s for node in nodes}
         self._has_new_suspicion = True
 
     def set_suspicions(self, reporter: int, sources: list[int], is_blocked: bool = False) -> None:
@@ -338,12 +338,8 @@ class FailureDetector:
             suspects = candidates.setdefault(self._get_probe_round_key(node), {})
             if len(suspects) < MAX_SUSPECTS_PER_PROBE_ROUND:
                 suspects.setdefault((node, nodes[node].site), None)
-        silence_times_s, self._silence_times_s = self._silence_times_s, {}
-        for node in filter(self._is_in_service, silence_times_s):
-            witness = self._choose_remote_witness(node)
-            if now_s < silence_times_s[node] + SCAN_INTERVAL_S and witness is not None:
-                suspects = candidates.setdefault(self._get_probe_round_key(node), {})
-                suspects.setdefault((node, nodes[witness].site), witness)
+        for node, prober in self._take_silences(now_s):
+            candidates.setdefault(self._get_probe_round_key(node), {}).setdefault((node, nodes[prober].site), prober)
         suspected_keys = set(candidates)
         # An origin without viewers has no child to suspect it. Its whole site may be silent, so another site probes it.
         for node in filter(self._is_in_service, self.successor_checks.list_silent_origins()):
@@ -355,6 +351,15 @@ class FailureDetector:
                 self._next_probe_round_times_s[key] = now_s + PROBE_ROUND_INTERVAL_S * self.timeout_scale
                 pairs = [(source, reporter) for (source, _), reporter in suspects.items()]
                 self._start_probe_round(key, pairs, key not in suspected_keys, now_s)
+
+    def _take_silences(self, now_s: float) -> Iterator[tuple[int, int]]:
+        """Yield each recently silent node with a prober in another site."""
+        silences, self._silences = self._silences, {}
+        for (node, reporter), time_s in silences.items():
+            if now_s < time_s + SCAN_INTERVAL_S and self._is_in_service(node):
+                prober = self._choose_remote_witness(node) if reporter is None else reporter
+                if prober is not None and self._is_available(prober):
+                    yield node, prober
 
     def _get_probe_round_key(self, node: int) -> _ProbeRoundKey:
         return _ProbeRoundKey(self._topology.nodes[node].site, self._scales.has_long_timeouts(node))

@@ -93,6 +93,7 @@ class Distributor:
             return
         if not delta.is_snapshot and delta.epoch != self.epoch + 1:
             raise PlanDeltaError(f"the delta of epoch {delta.epoch} does not follow epoch {self.epoch}")
+        has_loss_changed = delta.lost_trunks is not None or not self._have_only_edges_returned(delta)
         affected_nodes = self.builder.apply_delta(delta, epoch_hash) - self.waiting_nodes
         # Waiting nodes come last, so that their parents have the epoch when they retry.
         nodes = [*affected_nodes & self.sessions.keys(), *self.waiting_nodes]
@@ -100,10 +101,16 @@ class Distributor:
             pairs = ((channel, node) for node, channels in self.blocked_channels.items() for channel in channels[:2])
             paths = (self.builder.list_path(*pair) for pair in islice(pairs, _MAX_PRIORITIZED_PATH_COUNT))
             self._first_sessions |= {self.sessions[node]: None for node in chain(*paths) if node in self.sessions}
-        has_loss_changed = delta.lost_nodes is not None or delta.lost_trunks is not None  # Any join may depend on it.
         if has_loss_changed or len(self.builder.plan.topology.nodes) <= MAX_BROADCAST_NODE_COUNT:
-            nodes += self.sessions
+            nodes += self.sessions  # Any join may depend on a loss.
         self.schedule_updates([*(self.sessions[node] for node in nodes), *self._start_epochs])
+
+    def _have_only_edges_returned(self, delta: PlanDelta) -> bool:
+        """The edges of a site return over many epochs, and the routes without them still work."""
+        assert self.builder is not None
+        old_nodes, nodes = self.builder.plan.lost_nodes, self.builder.plan.topology.nodes
+        new_nodes = old_nodes if delta.lost_nodes is None else delta.lost_nodes
+        return new_nodes <= old_nodes and all(nodes[node].role == "edge" for node in old_nodes - new_nodes)
 
     def grant_start(self, request_id: int, epoch: int) -> None:
         granted_sessions = [session for session, first_id in self._start_request_ids.items() if first_id <= request_id]

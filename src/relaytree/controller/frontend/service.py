@@ -221,7 +221,7 @@ class Frontend:
             self.distributor.waiting_nodes.add(node)
         else:
             self.distributor.waiting_nodes.discard(node)
-        if session.connection.peer.role == "origin":  # A failover or a switchover may wait for the report.
+        if session.connection.peer.role == "origin" or state.quiet_sources:  # A failover or a verdict may wait for it.
             self._schedule_flush()
 
     def _charge_report(self, session: NodeSession, state: NodeReport) -> bool:

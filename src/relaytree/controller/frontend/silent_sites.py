@@ -27,9 +27,9 @@ class SilentSiteDetector:
         min_time_s, overdue_nodes = now_s - _OVERDUE_SILENCE_S, defaultdict(list)
         for node in [node for node, session in sessions.items() if session.last_message_time_s < min_time_s]:
             overdue_nodes[nodes[node].site].append(node)
-        times_s: dict[int, list[float]] = {
-            site: [] for site, overdue in overdue_nodes.items() if len(overdue) >= OVERDUE_SESSION_COUNT
-        }
+        # If most overdue nodes are in other sites, this frontend or its own path is probably the cause.
+        min_count = max(OVERDUE_SESSION_COUNT, sum(map(len, overdue_nodes.values())) // 2 + 1)
+        times_s = {site: list[float]() for site, overdue in overdue_nodes.items() if len(overdue) >= min_count}
         for node, session in sessions.items() if times_s else ():
             if (site := nodes[node].site) in times_s:
                 times_s[site].append(session.last_message_time_s)

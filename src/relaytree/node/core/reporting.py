@@ -59,6 +59,8 @@ def create_report(node: NodeState, is_snapshot: bool) -> NodeReport:
             report.closed_sources.append(source)
         if link.is_required and not link.is_reachable:
             report.suspected_sources.append(source)
+        elif link.upstreams and link.quiet_time_s == link.receive_time_s:
+            report.quiet_sources += (source,)
         delay_ms = _measure_delay_ms(link) if link.upstreams else 0.0
         if delay_ms and delay_ms > compute_typical_delay_ms(link.row) + host_delay_ms:
             report.slow_sources_ms[source] = delay_ms

@@ -13,7 +13,7 @@ from relaytree.model.admission import NO_LOAD, compute_typical_delay_ms
 from relaytree.model.control_messages import MAX_BROADCAST_NODE_COUNT
 from relaytree.model.node_plan import NO_NODE, Link, NodePlan
 from relaytree.model.origin_assignment import EPOCH_SHIFT
-from relaytree.model.rate_requests import BACKLOG_STATE_SIZE, RateRequest
+from relaytree.model.rate_requests import BACKLOG_STATE_SIZE, Purpose, RateRequest
 from relaytree.model.refusal import Refusal
 from relaytree.model.sizing import Load
 from relaytree.node.core.buffers.channel_table import ChannelTable
@@ -121,6 +121,7 @@ class IncomingLink(ReceiveState):
     extra_silence_s: float = 0.0  # Positive while the source announces sparse traffic.
     is_required: bool = False  # A channel lost or skipped this source because it is silent or disconnected.
     answer_time_s: float = 0.0  # Or from here, since the last frames of a closed subscription are no answer.
+    quiet_time_s: float = -math.inf  # The `receive_time_s` after which it was last reported as quiet.
     ping_time_s: float = 0.0
     min_round_trip_ms: float = math.inf
     round_trips_ms: deque[float] = field(default_factory=lambda: deque(maxlen=ROUND_TRIP_SAMPLE_COUNT))
@@ -637,6 +638,11 @@ class NodeState:
         """Return whether the node has channels, and each has a longer frame interval than that of heartbeats."""
         definitions = self.plan.directory.channels
         return bool(self.channels) and all(definitions[index].fps * HEARTBEAT_INTERVAL_S < 1 for index in self.channels)
+
+    def has_pending_repair(self) -> bool:
+        """Return whether running streams, here or below, wait for a path or for their missed frames."""
+        ranges = (frame_range for channel in self.channel_deadlines_s for frame_range in channel.missing_ranges)
+        return any(frame_range.purpose is Purpose.LIVE for frame_range in ranges)
 
     def report_confirmation(self) -> None:
         """Report a change that only confirms an epoch or a move, and so lets the planner release a reservation.

@@ -128,8 +128,9 @@ class Poller:
         if core.state.checks.is_settled and not core.state.channel_deadlines_s:
             tick_s, burst_s, self._cpu_time_s = self._ticks.tick_s, POLL_BURST_COUNT * MIN_TICK_S, None
             max_tick_s = self._ticks.relay_tick_s if core.state.active_outgoing_links else self._ticks.leaf_tick_s
-        elif core.state.is_batching:  # Haste in each join or repair would take the CPU time that all of them wait for.
-            tick_s = max_tick_s = self._ticks.unsettled_tick_s
+        elif core.state.is_batching:  # A short tick for each join would take the CPU time that all of them wait for.
+            is_urgent = self._ticks.unsettled_tick_s <= MAX_TICK_S and core.state.has_pending_repair()
+            tick_s = max_tick_s = MIN_TICK_S if is_urgent else self._ticks.unsettled_tick_s
             burst_s, self._cpu_time_s = POLL_BURST_COUNT * MIN_TICK_S, None
         else:
             tick_s = max_tick_s = self._compute_tick_s(now_s)

@@ -40,6 +40,8 @@ MAX_OUTBOX_BYTES = 4 << 20
 _MAX_INITIAL_PING_COUNT = 4
 # A sparse link may send a ping this early, so that the links of a node share one wake-up for their pings.
 _PING_ADVANCE_S = PING_INTERVAL_S / 4
+# Each channel has a frame or a keepalive every `KEEPALIVE_INTERVAL_S`, so this many rarely leave a long pause.
+_MIN_QUIET_CHANNEL_COUNT = 5
 
 
 class IncomingLinkManager:
@@ -335,11 +337,27 @@ class IncomingLinkManager:
                 self._check_link(link, now_s, is_silent=suspicion_time_s < now_s)
                 ping_time_s = link.ping_time_s
             deadline_s = min(deadline_s, suspicion_time_s + CHECK_INTERVAL_S / 2, ping_time_s) if is_settled else now_s
+            if is_settled and len(link.upstreams) >= _MIN_QUIET_CHANNEL_COUNT:
+                deadline_s = min(deadline_s, self._check_quiet_link(link, timeout_s, now_s))
             if not is_host_contended and link.delay.update_excess(link.row.fixed_delay_ms, link.min_round_trip_ms):
                 node.report_callback()
                 for upstream in link.upstreams.values():
                     node.mark_changed(upstream.channel)
         return deadline_s
+
+    def _check_quiet_link(self, link: IncomingLink, timeout_s: float, now_s: float) -> float:
+        """Report a sparse link on a trunk after the silence that a dense one may have. Return the deadline for that.
+
+        The repair of a cut trunk waits for probes and an epoch, and only the probes can start before the suspicion.
+        """
+        node, nodes = self._node, self._node.plan.directory.nodes
+        if now_s < link.quiet_time_s + AVOIDANCE_DURATION_S or nodes[link.source].site == nodes[node.plan.index].site:
+            return math.inf
+        if now_s < (time_s := max(link.receive_time_s, link.answer_time_s) + timeout_s):
+            return time_s
+        link.quiet_time_s = link.receive_time_s
+        node.report_callback()
+        return math.inf
 
     def _compute_recent_stall_s(self, now_s: float) -> float:
         return self._stall_s and self._stall_s * math.pow(0.25, (now_s - self._stall_time_s) / AVOIDANCE_DURATION_S)
