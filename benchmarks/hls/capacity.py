@@ -14,7 +14,6 @@ import subprocess
 import time
 from concurrent.futures import ProcessPoolExecutor
 from multiprocessing import get_context
-from pathlib import Path
 
 import numpy as np
 import psutil
@@ -22,18 +21,32 @@ import uvloop
 
 from benchmarks.edge.harness import Harness, draw_channels, format_usage, measure_cpu, open_harness
 from benchmarks.edge.servers import CHANNEL, Relaytree
+from relaytree.client import Frame
 from relaytree.runtime.config import IDENTITY_FILE
-from tests.support.hls import sources
+from relaytree.runtime.limits import raise_descriptor_limit
+from relaytree.testbed.load.transport_stream import encode_frames
 
 PART_DURATION_S, RAMP_S, WARM_UP_S, DURATION_S = 0.2, 15, 25, 10
 CHILD_CHANNEL_COUNT = 40
-_VIDEO_OPTIONS = "-c:v libx264 -preset ultrafast -g 60 -b:v 3750k -maxrate 3750k -bufsize 1000k -c:a aac -b:a 96k"
+CLIP_DURATION_S = 60
 _HINT = re.compile(rb'HINT:TYPE=PART,URI="(\d+)\.(\d+)\.ts"')
 
 
-def publish_clip(server: Relaytree, channels: range, clip_path: Path) -> None:
+async def create_chunks() -> list[bytes]:
+    """Return a clip of `CLIP_DURATION_S` at the rate of `CHANNEL`, with its MPEG-TS overhead."""
+
+    async def generate_frames():
+        size_bytes = 0.97 * CHANNEL.keyframe_size_bytes
+        for index in range(round(CLIP_DURATION_S * CHANNEL.fps)):
+            is_keyframe = not index % CHANNEL.frames_per_keyframe
+            yield Frame(b"\x55" * int(size_bytes / (1 if is_keyframe else CHANNEL.keyframe_ratio)), is_keyframe)
+
+    return [chunk async for chunk in encode_frames(generate_frames(), 1 / CHANNEL.fps)]
+
+
+def publish_clip(server: Relaytree, channels: range) -> None:
     """Keyframes and parts are spread evenly over the channels."""
-    chunks = [b"%x\r\n%b\r\n" % (len(frame.payload), frame.payload) for frame in sources.split_clip(clip_path)]
+    chunks = [b"%x\r\n%b\r\n" % (len(chunk), chunk) for chunk in asyncio.run(create_chunks())]
     connections, start_time_s = {}, time.monotonic()
     for number in range(len(chunks)):
         for channel in channels:
@@ -160,15 +173,14 @@ def parse_cpus(text: str) -> list[int]:
 
 
 async def run_benchmark(options: argparse.Namespace) -> None:
+    raise_descriptor_limit()
     async with open_harness(options.load_cpus) as harness:
-        clip_path = harness.deployment.directory / "clip.ts"
-        sources.encode_clip(clip_path, clip_duration_s := 55, _VIDEO_OPTIONS, "960x540", CHANNEL.fps)
         await harness.create_cluster(options.channels, options.children)
         process = await harness.start_cluster(options.cpus)
         relayed = await harness.create_audience(2) if options.children else None
         for origin, channels in harness.origins.items():
             server = harness.get_server(origin, harness.deployment.tokens.publish)
-            harness.start_process(publish_clip, server, channels, clip_path)
+            harness.start_process(publish_clip, server, channels)
         await asyncio.sleep(8)
         channels, process_count = draw_channels(options.viewers, options.channels), len(options.load_cpus)
         if relayed is not None:
@@ -184,7 +196,7 @@ async def run_benchmark(options: argparse.Namespace) -> None:
             print(f"relay duty: {relayed.count_served()} of {len(requests)} streams at full rate")
         print("errors:", await harness.describe_errors("edge"))
         if options.nginx:
-            part_size_bytes = round(clip_path.stat().st_size * PART_DURATION_S / clip_duration_s)
+            part_size_bytes = round(sum(map(len, await create_chunks())) * PART_DURATION_S / CLIP_DURATION_S)
             server, process = start_nginx(harness, options.cpus, part_size_bytes)
             print("nginx:", await measure_server(server, process, [None] * options.viewers, process_count))
 

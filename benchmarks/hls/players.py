@@ -24,6 +24,8 @@ from tests.support.hls import sources
 from tests.support.hls.browsers import BrowserPlayer, Playback, serve_player, start_chromium
 
 _VIDEO_OPTIONS = "-c:v libx264 -preset ultrafast -g 60 -b:v 2500k -maxrate 2500k -bufsize 2500k -c:a aac -b:a 96k"
+# MediaMTX makes parts without audio, which stall hls.js, if ffmpeg collects audio frames as it does by default.
+_MUXER_OPTIONS = "-pes_payload_size 0"
 _BARS_FILTER = (
     "color=s=12x2:r=30,geq=255*mod(floor(N/2^X)\\,2):128:128,scale=192:16:flags=neighbor[bars];[in][bars]overlay"
 )
@@ -106,7 +108,11 @@ async def run_benchmark(options: argparse.Namespace) -> None:
     samples = defaultdict(list)
     with tempfile.TemporaryDirectory() as name, start_chromium() as driver:
         sources.encode_clip(
-            (directory := Path(name)) / "clip.ts", 60, f"{_VIDEO_OPTIONS} -vf {_BARS_FILTER}", "1280x720", 30
+            (directory := Path(name)) / "clip.ts",
+            60,
+            f"{_VIDEO_OPTIONS} {_MUXER_OPTIONS} -vf {_BARS_FILTER}",
+            "1280x720",
+            30,
         )
         (directory / "mediamtx.yml").write_text(_MEDIAMTX_CONFIGURATION.format(socket_path=directory / "input"))
         async with serve_player(driver) as player:
