@@ -8,6 +8,7 @@ import subprocess
 from functools import partial
 from pathlib import Path
 
+import aiohttp
 import pytest
 
 from tests.support.hls import sources
@@ -67,6 +68,18 @@ async def wait_for_history(cluster, channel="news", duration_s=7) -> None:
         return publishers.get(channel, {}).get("frame_count", 0) > duration_s * FPS
 
     await wait_until(has_history, 30)
+
+
+async def wait_until_served(cluster, name: str) -> None:
+    """Warm the edge. On a busy machine it may refuse a join, and players give up after two attempts."""
+    await wait_for_history(cluster, f"{name}-low")
+
+    async def is_served() -> bool:
+        async with aiohttp.request("GET", sources.get_index_url(cluster, EDGE, name, "watch")) as response:
+            assert response.status in (200, 503)
+            return (await response.text()).count("RESOLUTION=160x90") > 0
+
+    await wait_until(is_served, RECOVERY_TIMEOUT_S)
 
 
 def read_checksums(text: str) -> list[str]:
@@ -154,7 +167,7 @@ async def test_hls_js_continues_at_the_second_edge(cluster, browser, publish, cl
 async def test_hls_js_switches_renditions(cluster, browser, publish, clip_paths):
     for name, clip_path in clip_paths.items():
         await publish(clip_path, f"sport-{name}")
-    await wait_for_history(cluster, "sport-low")
+    await wait_until_served(cluster, "sport")
     async with serve_player(browser) as player:
         await player.start(sources.get_index_url(cluster, EDGE, "sport", "watch"), uses_hls_js=True)
         await wait_for_pictures(player, 0)
@@ -179,7 +192,7 @@ async def test_hls_js_switches_renditions(cluster, browser, publish, clip_paths)
 async def test_chromium_switches_from_the_lowest_rendition_to_a_higher_one(cluster, browser, publish, clip_paths):
     for name, clip_path in clip_paths.items():
         await publish(clip_path, f"sport-{name}")
-    await wait_for_history(cluster, "sport-low")
+    await wait_until_served(cluster, "sport")
     async with serve_player(browser) as player:
         await player.start(sources.get_index_url(cluster, EDGE, "sport", "watch"), uses_hls_js=False)
 
@@ -197,7 +210,7 @@ async def test_ffmpeg_decodes_aligned_renditions_of_one_session(cluster, start_f
     """ffmpeg has no adaptive switching. Its user selects renditions with -map."""
     for name, clip_path in clip_paths.items():
         await publish(clip_path, f"sport-{name}")
-    await wait_for_history(cluster, "sport-low")
+    await wait_until_served(cluster, "sport")
     url, path = sources.get_index_url(cluster, EDGE, "sport", "watch"), tmp_path / "player.crc"
     await start_ffmpeg("-i", url, "-map", "0:v:1", *CHECKSUM_OUTPUT, path)
 

@@ -254,7 +254,7 @@ async def resume_like_hls_js(session, clip_path):
 def test_second_edge_offers_a_script_only_the_parts_after_those_of_the_first(tmp_path, clip_path):
     duration_s, *texts = simulate(tmp_path, 15, resume_like_hls_js, clip_path)
     first, resumed, later = (
-        [part for segment in check_playlist(text).segments for part in segment.parts] for text in texts
+        [part for segment in check_playlist(text, 2).segments for part in segment.parts] for text in texts
     )
     assert duration_s < 1 + 2 * 0.21  # A freeze under 1 s, for a player that has two parts left.
     assert parse_playlist(texts[0]).part_inf.part_target == 0.21

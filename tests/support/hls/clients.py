@@ -35,7 +35,7 @@ def list_segment_numbers(playlist: m3u8.M3U8) -> dict[int, int]:
     }
 
 
-def check_playlist(text: str) -> m3u8.M3U8:
+def check_playlist(text: str, min_hold_back_count: int = 3) -> m3u8.M3U8:
     playlist = parse_playlist(text)
     extension = "m4s" if playlist.segment_map else "ts"
     assert playlist.segments and not playlist.is_endlist, text
@@ -49,7 +49,7 @@ def check_playlist(text: str) -> m3u8.M3U8:
         else:
             assert segment.uri == f"{index}.{extension}" and segment.duration < playlist.target_duration + 0.5, text
     if playlist.server_control is not None:
-        assert playlist.server_control.part_hold_back >= 3 * playlist.part_inf.part_target, text
+        assert playlist.server_control.part_hold_back >= min_hold_back_count * playlist.part_inf.part_target, text
     return playlist
 
 

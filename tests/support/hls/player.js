@@ -18,7 +18,8 @@ function startPlayer(url, usesHlsJs) {
     Object.defineProperty(navigator, "onLine", { value: true }); // With only loopback, hls.js would wait for a network.
     const hls = (playback.hls = new Hls());
     hls.on(Hls.Events.ERROR, (_, error) => {
-      (error.fatal ? playback.fatalErrors : playback.errors).push(`${getTimeS().toFixed(1)} s: ${error.details}`);
+      const status = error.response?.code ?? "";
+      (error.fatal ? playback.fatalErrors : playback.errors).push(`${getTimeS().toFixed(1)} s: ${error.details} ${status}`);
     });
     hls.loadSource(url);
     hls.attachMedia(video);

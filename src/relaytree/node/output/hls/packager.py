@@ -69,6 +69,7 @@ def parse_request(resource: str) -> Request:
         parse_integer(key, parameters[key]) if key in parameters else None
         for key in (resumption.OTHER_EDGE_PARAMETER, "_HLS_msn", "_HLS_part")
     )
+    playlist_format = playlist_format._replace(is_for_script=other_edge is not None)
     if segment_index is None:
         if part_index is not None:
             raise InputError("_HLS_part is given without _HLS_msn")
@@ -119,6 +120,13 @@ class Packager:
         if self._window is None or self._window.count_complete_segments() < MIN_SEGMENT_COUNT:
             return False
         return self._is_history_timely or not self._window.segments[-1 - MIN_SEGMENT_COUNT].is_pending
+
+    @property
+    def is_startable_with_parts(self) -> bool:
+        """Whether a low-latency player can start. It rarely needs a segment that is pending, and then waits for it."""
+        window = self._window
+        is_outlined = window is not None and window.has_parts and window.count_complete_segments() >= MIN_SEGMENT_COUNT
+        return self.is_startable or (is_outlined and not self.is_history_late)
 
     def has_other_format(self) -> bool:
         """Return whether the latest frame shows that the publisher sends no MPEG-TS."""

@@ -11,7 +11,8 @@ from relaytree.node.output.hls.window import Segment, SegmentWindow
 from relaytree.node.stamps import Rendition
 
 CONTENT_TYPE = "application/vnd.apple.mpegurl"
-_HOLD_BACK_PART_COUNT = 3
+# In part target durations. The specification requires 2 and recommends 3, which Apple requires for its devices.
+_HOLD_BACK_PART_COUNT, _SCRIPT_HOLD_BACK_PART_COUNT = 3, 2.25
 _PART_LISTING_TARGET_COUNT = 3  # Parts are listed for this many target durations.
 _UNIX_EPOCH = datetime.fromtimestamp(0, UTC)
 
@@ -21,6 +22,7 @@ class PlaylistFormat(NamedTuple):
     # Chromium's player fails at a longer hole than 2 s.
     is_local: bool = False
     is_fmp4: bool = False
+    is_for_script: bool = False  # For a player such as hls.js. The query of the URL tells it, and not the name.
 
     @property
     def name(self) -> str:
@@ -38,8 +40,10 @@ def _format_date(time_us: int) -> str:
 
 
 @functools.cache
-def _format_low_latency_header(part_target_us: int) -> str:
-    hold_back_s = _HOLD_BACK_PART_COUNT * part_target_us / 1e6 + 0.001
+def _format_low_latency_header(part_target_us: int, is_for_script: bool) -> str:
+    hold_back_s = (
+        _SCRIPT_HOLD_BACK_PART_COUNT if is_for_script else _HOLD_BACK_PART_COUNT
+    ) * part_target_us / 1e6 + 0.001
     return (
         f"#EXT-X-SERVER-CONTROL:CAN-BLOCK-RELOAD=YES,PART-HOLD-BACK={hold_back_s:.3f}\n"
         f"#EXT-X-PART-INF:PART-TARGET={part_target_us / 1e6:.3f}\n"
@@ -104,7 +108,7 @@ def render_media_playlist(
     discontinuity_index += is_local * (first_segment.loss_count - first_segment.follows_loss)
     lines = [
         f"#EXTM3U\n#EXT-X-VERSION:6\n#EXT-X-TARGETDURATION:{window.target_duration_s}\n",
-        _format_low_latency_header(window.part_target_us) * has_parts,
+        _format_low_latency_header(window.part_target_us, playlist_format.is_for_script) * has_parts,
         f"#EXT-X-MEDIA-SEQUENCE:{first_segment.index}\n",
         f"#EXT-X-DISCONTINUITY-SEQUENCE:{discontinuity_index}\n",
     ]

@@ -142,7 +142,7 @@ class HlsService:
             if location is not None:
                 return location
             stream = self._streams[channel]
-            await stream.wait_until_startable()
+            await stream.wait_until_startable(uses_parts=_is_script(request))
             body = self._render_playlist(request, claims, channel, stream)
             if not request.is_head and channel in session.holds:
                 session.lease_time_s = session.holds[channel].lease_time_s = time.monotonic()
@@ -174,10 +174,9 @@ class HlsService:
         named_renditions = [(directory.channels[rendition.channel].name, rendition) for rendition in renditions]
         name = playlists.PlaylistFormat(_is_local(request), is_fmp4).name
         names = [name] * len(base_urls)
-        if len(base_urls) == 2 and hdrs.ORIGIN in request.headers:  # The player is a script in a browser.
-            names = [
-                f"{name}?{resumption.OTHER_EDGE_PARAMETER}={edge}" for edge in (claims.second_edge, claims.first_edge)
-            ]
+        if _is_script(request):
+            other_edges = (claims.second_edge, claims.first_edge)[: len(base_urls)]
+            names = [f"{name}?{resumption.OTHER_EDGE_PARAMETER}={edge}" for edge in other_edges]
         return playlists.render_multivariant_playlist(named_renditions, list(zip(base_urls, names, strict=True)))
 
     def _select_second_edge(self, channel: int) -> int:
@@ -357,3 +356,8 @@ def _selects_fmp4(request: StreamRequest, renditions: list[Rendition]) -> bool:
 def _is_local(request: StreamRequest) -> bool:
     """Return whether the player stays at one edge."""
     return request.headers.get(hdrs.RANGE) == _OPEN_RANGE
+
+
+def _is_script(request: StreamRequest) -> bool:
+    """Return whether the player is a script in a browser."""
+    return hdrs.ORIGIN in request.headers and not _is_local(request)

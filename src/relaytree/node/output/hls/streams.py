@@ -61,12 +61,12 @@ class HlsStream:
             self._feed.remove_viewer(self._viewer)
             self._fail_requests(math.inf, "has no session")
 
-    async def wait_until_startable(self) -> None:
-        """Return once every player can start, or raise `HttpError`."""
+    async def wait_until_startable(self, uses_parts: bool) -> None:
+        """Return once the player can start, or raise `HttpError`."""
         packager = self.packager
         try:
             async with asyncio.timeout(timeout_s := 2 * PLAYER_KEYFRAME_TIMEOUT_S):
-                while not packager.is_startable:
+                while not (packager.is_startable_with_parts if uses_parts else packager.is_startable):
                     if packager.has_other_format():
                         raise HttpError(409, "not_mpegts", f"HLS requires MPEG-TS, and {self._name} has other records")
                     if packager.failure is not None:
