@@ -27,4 +27,8 @@ Checking the load workers' files in parallel was not needed. Refusals without a 
 | The weight balancer takes at most 5% of a core. | It took a quarter of one. | not measured |
 | Emulators, load workers and the control plane can outweigh any node. | A frontend got 0.2 core on a saturated host, and publishers had the weight of a leaf. | not measured |
 
-`curlew-1200` has not passed. Its 3,450 initial pairs are more than [32 cores carry](idle-nodes.md).
+## Warm-up
+
+A cold join takes about 35 ms of the host's CPU time at this size, over all nodes of its paths, their epochs and reports. So the warm-up's 500 joins a second
+would take over half of 32 cores. Beyond 350 nodes that rate falls in proportion, to 144 a second here. With that and [cheaper nodes](whole-network-cpu.md),
+`curlew-1200` left 17 to 32% of the host idle, and its 2 million frames were checked in 12 s.
