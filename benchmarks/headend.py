@@ -32,9 +32,11 @@ from tests.support.headends import DATAGRAM_SIZE, split_datagrams
 
 CPUS = sorted(os.sched_getaffinity(0))
 SERVER_CPUS, LOAD_CPUS = CPUS[: len(CPUS) // 2], CPUS[len(CPUS) // 2 :]
-FPS, FIRST_PORT, WARM_UP_S, CLIP_DURATION_S = 25, 20_000, 8, 50
+FPS, WARM_UP_S, CLIP_DURATION_S = 25, 8, 50
+FIRST_PORT = 10_000 + 500 * (CPUS[0] % 40)  # ffmpeg binds every address, and runs on other CPUs may overlap.
 DATAGRAM_INTERVAL_S = DATAGRAM_SIZE * 8 / (CHANNEL.bitrate_kbps * 1000)
 SENDER_COUNT = max(1, len(LOAD_CPUS) // 4)
+SENDER_CPUS = LOAD_CPUS[:SENDER_COUNT]  # A late sender would count as delay.
 
 
 def encode_clip() -> bytes:
@@ -70,7 +72,8 @@ def start_senders(harness: Harness, clip: bytes, protocol: str, first_port: int,
     times_s = [time.time() + 3 + get_start_delay_s(channel, channel_count) for channel in range(channel_count)]
     for index in range(SENDER_COUNT):
         ports = dict(list(enumerate(times_s, first_port))[index::SENDER_COUNT])
-        harness.start_process(send_channels, clip, protocol, harness.deployment.host, ports)
+        with harness.pin_to(SENDER_CPUS):
+            harness.start_process(send_channels, clip, protocol, harness.deployment.host, ports)
     return times_s
 
 
@@ -87,16 +90,16 @@ def start_sources(harness: Harness, clip: bytes, arguments: argparse.Namespace, 
     host = harness.deployment.host
     for channel in range(arguments.channels):
         port = FIRST_PORT + channel * (arguments.server != "mediamtx")
-        urls = f"udp://{host}:{2 * FIRST_PORT + channel} srt://{host}:{port}?streamid={get_stream_id(channel)}"
+        urls = f"udp://{host}:{FIRST_PORT + 250 + channel} srt://{host}:{port}?streamid={get_stream_id(channel)}"
         start_program(harness, f"srt-live-transmit -q {urls}")
-    return start_senders(harness, clip, "udp", 2 * FIRST_PORT, arguments.channels)
+    return start_senders(harness, clip, "udp", FIRST_PORT + 250, arguments.channels)
 
 
-def remove_tables(data: bytes) -> tuple[bytes, list[int]]:
+def remove_tables(data: bytes) -> tuple[bytes, np.ndarray]:
     """Return the other packets and their indexes. The origin repeats the PAT and the PMT before each keyframe."""
     packets = np.frombuffer(data, np.uint8).reshape(-1, PACKET_SIZE)
     indexes = np.flatnonzero(packets[:, 1] & 0x0F | packets[:, 2])  # ffmpeg's PMT has the PID 0x1000.
-    return packets[indexes].tobytes(), indexes.tolist()
+    return packets[indexes].tobytes(), indexes
 
 
 async def verify_stream(session: aiohttp.ClientSession, url: str, clip: tuple, start_time_s: float, delays_s: list):
@@ -108,7 +111,7 @@ async def verify_stream(session: aiohttp.ClientSession, url: str, clip: tuple, s
     async for chunk in response.content.iter_any():
         for record in parser.parse_chunk(chunk):
             if record.kind in (RecordKind.GAP, RecordKind.END):
-                raise ValueError(f"a viewer got a record of kind {record.kind}: {record.payload!r}")
+                raise ValueError(f"{time.time() - start_time_s:.1f} s after the start, a viewer got {record.payload!r}")
             if record.kind != RecordKind.FRAME or (offset is None and not record.is_keyframe):
                 continue
             if not (payload := remove_tables(record.payload)[0]):
@@ -201,7 +204,7 @@ async def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter)
     parser.add_argument("--server", choices=("relaytree", "mediamtx", "ffmpeg"), default="relaytree")
     parser.add_argument("--protocol", choices=("udp", "rtp", "srt"), default="udp", help="rtp only for relaytree")
-    parser.add_argument("--channels", type=int, default=190)
+    parser.add_argument("--channels", type=int, default=190, choices=range(1, 251), metavar="COUNT")
     parser.add_argument("--watched", type=int, default=0, help="the channels that the origin also forwards")
     parser.add_argument("--duration", type=int, default=10, choices=range(1, 21), metavar="SECONDS")
     parser.add_argument("--mediamtx", type=Path, default=Path("mediamtx"))
@@ -210,7 +213,7 @@ async def main() -> None:
     if arguments.clip and not arguments.clip.exists():
         arguments.clip.write_bytes(encode_clip())
     clip = arguments.clip.read_bytes() if arguments.clip else encode_clip()
-    async with open_harness(LOAD_CPUS) as harness:
+    async with open_harness(LOAD_CPUS[SENDER_COUNT:] or LOAD_CPUS) as harness:
         measure_server = measure_relaytree if arguments.server == "relaytree" else measure_peer
         cores, details = await measure_server(harness, clip, arguments)
     usage = f"{cores:.2f} cores, {100 * cores / arguments.channels:.2f}% of a core per channel"

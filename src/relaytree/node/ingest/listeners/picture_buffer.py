@@ -15,15 +15,16 @@ from relaytree.jit.memory import get_array_address, view_memory
 from relaytree.node.ingest.mpegts_packets import PACKET_SIZE
 from relaytree.node.io import native
 
-POLL_INTERVAL_S = 0.01
-MAX_HOLD_DURATION_S = 0.038  # From the poll that read the first byte. The fourth poll after it ends the wait.
+MAX_HOLD_DURATION_S = 0.04  # From the poll that read the first byte. It covers a picture at 25 a second.
+MIN_PAUSE_S = 0.014  # A sender that does not pace has sent its picture. One that paces 750 kbit/s never pauses.
 MAX_POLL_BYTES = 512 << 10  # A poll reads no further datagrams into a buffer that has this many bytes.
 SYNC_BYTE = 0x47
 
 _CAPACITY_BYTES = 4 << 20  # It covers the last read of a poll. Untouched pages take no memory.
 _MAX_TABLE_PACKET_COUNT = 4
 _STATE = np.dtype(
-    [(name, np.int64) for name in ("size", "data_address", "polled_size", "chunk_size")] + [("start_time_s", "f8")]
+    [(name, np.int64) for name in ("size", "data_address", "polled_size", "chunk_size")]
+    + [("start_time_s", "f8"), ("read_time_s", "f8")]
 )
 
 
@@ -71,9 +72,10 @@ def select_chunk(buffer: Any, now_s: float) -> int:
     if not buffer.polled_size:
         buffer.start_time_s = now_s
     packets_end, is_due = buffer.size // PACKET_SIZE * PACKET_SIZE, now_s >= buffer.start_time_s + MAX_HOLD_DURATION_S
-    if buffer.size == buffer.polled_size:  # The sender pauses.
+    if buffer.size == buffer.polled_size and now_s >= buffer.read_time_s + MIN_PAUSE_S:
         end = buffer.size if is_due or packets_end < buffer.size else _exclude_tables(data, packets_end)
     else:
+        buffer.read_time_s = now_s if buffer.size > buffer.polled_size else buffer.read_time_s
         for start in range(packets_end - PACKET_SIZE, max(buffer.polled_size - PACKET_SIZE, 0), -PACKET_SIZE):
             if _is_picture_start(data, start):
                 end = _exclude_tables(data, start)

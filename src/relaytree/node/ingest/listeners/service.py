@@ -11,11 +11,12 @@ from relaytree.model.input_urls import parse_input_url
 from relaytree.model.node_plan import NodePlan, StaleIndexes
 from relaytree.node.ingest.listeners.datagram_reader import DatagramReader
 from relaytree.node.ingest.listeners.libsrt import load_library
-from relaytree.node.ingest.listeners.picture_buffer import POLL_INTERVAL_S
 from relaytree.node.ingest.listeners.srt import SrtListener, SrtSettings
 from relaytree.node.ingest.listeners.udp import UdpListener
 from relaytree.node.ingest.publishing import PublishingService
 
+POLL_INTERVAL_S = 0.005
+_SRT_POLL_INTERVAL_S = 0.009  # Python reads each SRT connection, so only every second poll does.
 # Failed listeners are opened again, and those of a former origin closed, at this interval.
 _UPDATE_INTERVAL_S = 1.0
 
@@ -38,7 +39,8 @@ class InputListeners:
         self._srt_listeners: list[SrtListener] = []
         self._reader = DatagramReader([])
         self._timer: asyncio.TimerHandle | None = None
-        self._update_time_s, self._is_closed = 0.0, False
+        self._update_time_s = self._srt_poll_time_s = 0.0
+        self._is_closed = False
         plan.stale_index_callbacks.append(self._discard_channels)
         plan.directory_callbacks.append(self._load_urls)
         self._load_urls()
@@ -107,7 +109,8 @@ class InputListeners:
         self._timer = self._loop.call_later(POLL_INTERVAL_S, self._poll_listeners) if self._inputs else None
         for index, chunk_size, session_number in self._reader.read_sockets(now_s):
             self._udp_listeners[index].handle_event(chunk_size, session_number)
-        if self._srt_listeners:
+        if self._srt_listeners and now_s >= self._srt_poll_time_s:
+            self._srt_poll_time_s = now_s + _SRT_POLL_INTERVAL_S
             ready_sockets = load_library().find_ready_sockets()
             for listener in self._srt_listeners:
                 listener.poll_connections(ready_sockets, now_s)
