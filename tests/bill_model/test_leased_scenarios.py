@@ -15,15 +15,14 @@ __all__ = ["run_command"]
 SIZES_MBPS = (20.0, 50.0, 100.0)
 
 
-def create_leased_scenario(name, seed=1, **tariff):
-    scenario = load_scenario(name, seed)
+def lease_trunks(scenario, **tariff):
     trunks = tuple(replace(trunk, **tariff) for trunk in scenario.topology.trunks)
     return dataclasses.replace(scenario, topology=replace(scenario.topology, trunks=trunks))
 
 
 @pytest.fixture
 def scenario(tmp_path):
-    write_scenario(scenario := create_leased_scenario("curlew-24", lease_sizes_mbps=SIZES_MBPS), tmp_path)
+    write_scenario(scenario := lease_trunks(load_scenario("curlew-24"), lease_sizes_mbps=SIZES_MBPS), tmp_path)
     return scenario
 
 

@@ -6,7 +6,7 @@ import msgspec
 import numpy as np
 from numpy.typing import NDArray
 
-from relaytree.model.plan import Plan, Table
+from relaytree.model.plan import LEASE_DTYPE, Plan, Table
 from relaytree.model.topology import Topology
 
 # The values of LinkPricing.get_categories.
@@ -102,6 +102,12 @@ def compute_bill(topology: Topology, links: Table, leases: Table | None = None) 
 
 def compute_plan_bill(plan: Plan) -> Bill:
     return compute_bill(plan.topology, plan.links, plan.leases)
+
+
+def sum_by_trunk(plan: Plan) -> NDArray[np.float64]:
+    """Return the reservations of each trunk of the plan's topology."""
+    trunks = np.array([(*trunk.sites, 0, 0) for trunk in plan.topology.trunks], LEASE_DTYPE)
+    return LinkPricing(plan.topology).sum_by_lease(plan.links, trunks, plan.links["reserved_kbps"])
 
 
 def list_leases(plan: Plan) -> list[LeaseUse]:

@@ -20,6 +20,7 @@ from relaytree.model.plan import Plan, create_empty_plan
 from relaytree.model.scenario import Scenario
 from relaytree.model.sizing import Descriptor
 from relaytree.model.topology import Topology, Trunk
+from relaytree.planning.bill import sum_by_trunk
 from relaytree.planning.demand.counts import compute_activity_changes, iterate_watching_edge_counts
 from relaytree.planning.engine import PlanningEngine
 from relaytree.planning.result import PlanResult
@@ -217,9 +218,7 @@ class _OrderSearch:
                 planned_kbps = rates_kbps if rates_kbps.any() else rates_kbps + is_preferred
                 results.append(result := self._plan_peak(peak, planned_kbps, factor))
                 required_kbps = np.minimum(factor * self._compute_billed_kbps(result.plan), self._capacities_kbps)
-                required_kbps = self._tariffs.round_up(
-                    np.floor(required_kbps + 1e-3) * (self._sum_reservations(result.plan) > 0)
-                )
+                required_kbps = self._tariffs.round_up(np.floor(required_kbps + 1e-3) * (sum_by_trunk(result.plan) > 0))
                 rates_kbps = np.maximum(rates_kbps, required_kbps)
                 if (cost := float(self._prices @ rates_kbps) / 1000) > max_cost:
                     return _Commitments(rates_kbps, rates_kbps, cost)
@@ -227,7 +226,7 @@ class _OrderSearch:
                 break
         return _Commitments(
             rates_kbps,
-            np.max([self._sum_reservations(result.plan) for result in results], axis=0),
+            np.max([sum_by_trunk(result.plan) for result in results], axis=0),
             cost,
             max(result.statistics.refused_pair_count for result in results),
             max(result.statistics.unprotected_pair_count for result in results),
@@ -251,12 +250,6 @@ class _OrderSearch:
         engine = PlanningEngine(create_empty_plan(replace(peak.topology, trunks=trunks)), self._settings.planner)
         return compute_first_plan(engine, peak.demand, peak.descriptors)
 
-    def _sum_reservations(self, plan: Plan) -> Floats:
-        sites = np.array([node.site for node in plan.topology.nodes])
-        sums_kbps = np.zeros((len(plan.topology.sites),) * 2)
-        np.add.at(sums_kbps, (sites[plan.links["source"]], sites[plan.links["target"]]), plan.links["reserved_kbps"])
-        return np.array([sums_kbps[trunk.sites] for trunk in self._trunks])
-
     def _compute_billed_kbps(self, plan: Plan) -> Floats:
         leased_kbps = {(source, target): rate_kbps for source, target, rate_kbps, _ in plan.leases.tolist()}
-        return np.maximum([leased_kbps.get(trunk.sites, 0.0) for trunk in self._trunks], self._sum_reservations(plan))
+        return np.maximum([leased_kbps.get(trunk.sites, 0.0) for trunk in self._trunks], sum_by_trunk(plan))

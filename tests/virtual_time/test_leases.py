@@ -1,0 +1,45 @@
+"""Faults on a network that leases only the trunks that it needs."""
+
+from functools import partial
+
+import pytest
+
+from relaytree.testbed.history.events import read_event_logs
+from relaytree.testbed.load.timing import sleep_until
+from tests.bill_model.test_leased_scenarios import lease_trunks
+from tests.support.cluster import assert_passed, create_scenario
+from tests.support.virtual_time import simulate_scenario
+
+SIZE_MBPS = 200.0
+
+
+def read_leases(directory):
+    """Return the successive tables of leases."""
+    events = read_event_logs(directory)["planner-1"]
+    return [event.leases for event in events if event.leases is not None]
+
+
+async def cut_leased_origin_trunk(directory, run):
+    await sleep_until(run.start_time_s + 1)
+    source, target, _ = next(lease for lease in read_leases(directory)[-1] if lease[0].startswith("origin"))
+    await run.injector.apply_fault("cut", f"trunk:{source}/{target}")
+
+
+async def kill_relay_and_leader(_directory, run):
+    await sleep_until(run.start_time_s + 1)
+    await run.injector.apply_fault("kill", "planner:leader")
+    await run.injector.apply_fault("kill", "relay:busiest")
+
+
+@pytest.mark.parametrize("script", [cut_leased_origin_trunk, kill_relay_and_leader])
+def test_promises_hold_and_the_report_charges_the_leases(tmp_path, script):
+    scenario = lease_trunks(create_scenario(), lease_sizes_mbps=(SIZE_MBPS,))
+    report, _ = simulate_scenario(scenario, tmp_path, 6, partial(script, tmp_path))
+    assert_passed(report)
+    topology = scenario.topology
+    prices = {topology.format_trunk(trunk.sites): trunk.price_per_mbps for trunk in topology.trunks}
+    costs = [
+        sum(prices[f"{source}/{target}"] * kbps / 1000 for source, target, kbps in leases)
+        for leases in read_leases(tmp_path)
+    ]
+    assert min(costs) - 1e-6 <= report.bill.origin + report.bill.trunk <= max(costs) + 1e-6
