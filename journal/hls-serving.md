@@ -37,8 +37,3 @@ Chromium's player also failed after an outage of 4 s, with "Unable to seek past 
 have them, so those two get a media playlist of their own.
 It still hung in 2 of 13 outages: it had stalled, and then got a segment of one part before the hole, which was too little to restart it. That
 playlist now lists such a remainder as a gap.
-
-## Open
-
-- Single runs of hls.js on a less busy machine had a latency of 1.6 to 2.0 s. Shorter parts would lower it, at more requests.
-- After a crash hls.js appends the playing GOP again. In 3 of 5 single runs the picture then skipped about 0.8 s.
