@@ -520,3 +520,18 @@ def test_frontends_notice_of_a_silent_site_starts_a_probe_round(seed, is_lost):
     cluster.detector.record_silent_nodes(SITE_1[:2], cluster.now_s)
     cluster.run_for(0.6)
     cluster.assert_verdicts(*[(SITE_1, [])] * is_lost)
+
+
+@pytest.mark.parametrize("seed", range(5))
+@pytest.mark.parametrize(("reporters", "is_early"), [((SITE_2[0], SINGLE_NODE), True), (SITE_2, False)])
+def test_silent_site_that_several_sites_suspect_is_lost_without_the_data_probes(seed, reporters, is_early):
+    cluster = Cluster(seed)
+    cluster.silent_nodes.update(SITE_1)
+    cluster.detector.record_silent_nodes(SITE_1[:2], cluster.now_s)
+    cluster.run_for(0.1)
+    for reporter in reporters:
+        cluster.detector.set_suspicions(reporter, [SITE_1[0]])
+    cluster.run_for(0.3)
+    cluster.assert_verdicts(*[(SITE_1, [])] * is_early)
+    cluster.run_for(0.3)
+    cluster.assert_verdicts((SITE_1, []))

@@ -9,6 +9,7 @@ No single broken path makes a node lost:
     fails              both fail                            the suspect is lost, with its site's other silent nodes
     fails              one succeeds                         the trunk is lost, unless a second pair of nodes can use it
 
+A large site whose silence a frontend has noticed is lost as soon as all pings fail and two other sites suspect it.
 A node returns when it answers a ping, and a trunk when a data probe crosses it. A quick return shows that the verdict
 came from an overloaded machine, and lengthens timeouts for a while.
 
@@ -53,6 +54,7 @@ MAX_SUSPECTS_PER_PROBE_ROUND = 4
 EXTRA_WITNESS_COUNT = 3
 MAX_TRUNK_CHECKS_PER_SCAN = 10
 MAX_DETOUR_TRUNK_COUNT = 10
+MIN_SUSPECTING_SITE_COUNT = 2
 
 _SUCCESS = ProbeOutcome.SUCCESS
 _ANSWERED_OUTCOMES = (ProbeOutcome.SUCCESS, ProbeOutcome.FAILURE)
@@ -82,6 +84,7 @@ class _ProbeRound:
     extra_probes: list[ProbeState]  # From further sites. Nothing waits for them, but a success shows a live suspect.
     # Only a missed origin ping has started it. A verdict after so long a silence is not premature.
     is_idle_origin_check: bool = False
+    is_site_silent: bool = False  # A frontend has started it, because it misses the messages of the whole site.
     is_site_pinged: bool = False
     unawaited_nodes: frozenset[int] = frozenset()  # Their pings have long timeouts, and delay no verdict.
     returned_nodes: set[int] = field(default_factory=set)  # After another verdict, so their results are outdated.
@@ -90,7 +93,7 @@ class _ProbeRound:
     )  # By (suspect, site): whether it has a child.
 
     def is_site_ping_due(self, now_s: float) -> bool:
-        is_late = now_s - self.start_time_s >= SITE_PING_DELAY_S
+        is_late = self.is_site_silent or now_s - self.start_time_s >= SITE_PING_DELAY_S
         return not self.is_site_pinged and any(
             ping.outcome not in _ANSWERED_OUTCOMES and (is_late or ping.is_complete) for ping in self.pings.values()
         )
@@ -280,7 +283,9 @@ class FailureDetector:
             self._start_failover_checks(probe_round, now_s)
             self._evaluate_trunks(site, probe_round, now_s)
             failed_suspects = self._find_failed_suspects(site, probe_round, now_s)
-            if probe_round.is_complete_without(failed_suspects):
+            if self._is_whole_site_lost(site, probe_round):
+                self._evaluate_nodes(self._probe_rounds.pop(key), set(probe_round.pings), now_s)
+            elif probe_round.is_complete_without(failed_suspects):
                 self._evaluate_nodes(self._probe_rounds.pop(key), failed_suspects, now_s)
         self._evaluate_detour_checks(now_s)
         self._evaluate_failover_checks(now_s)
@@ -338,6 +343,11 @@ class FailureDetector:
             suspects = candidates.setdefault(self._get_probe_round_key(node), {})
             if len(suspects) < MAX_SUSPECTS_PER_PROBE_ROUND:
                 suspects.setdefault((node, nodes[node].site), None)
+        silent_keys = {
+            self._get_probe_round_key(node)
+            for node, reporter in self._silences
+            if reporter is None and self._is_in_service(node)
+        }
         for node, prober in self._take_silences(now_s):
             candidates.setdefault(self._get_probe_round_key(node), {}).setdefault((node, nodes[prober].site), prober)
         suspected_keys = set(candidates)
@@ -351,6 +361,8 @@ class FailureDetector:
                 self._next_probe_round_times_s[key] = now_s + PROBE_ROUND_INTERVAL_S * self.timeout_scale
                 pairs = [(source, reporter) for (source, _), reporter in suspects.items()]
                 self._start_probe_round(key, pairs, key not in suspected_keys, now_s)
+            if key in silent_keys and key in self._probe_rounds:
+                self._probe_rounds[key].is_site_silent = True
 
     def _take_silences(self, now_s: float) -> Iterator[tuple[int, int]]:
         """Yield each recently silent node with a prober in another site."""
@@ -449,6 +461,20 @@ class FailureDetector:
                 if not any(self._is_receiving(probe_round, suspect, each) for each in pending_sites):
                     failed_suspects.add(suspect)
         return failed_suspects
+
+    def _is_whole_site_lost(self, site: int, probe_round: _ProbeRound) -> bool:
+        """If no node of a large site answers, suspicions from several other sites replace the slower data probes."""
+        pings, nodes = probe_round.pings.values(), self._topology.nodes
+        if not probe_round.is_site_silent or probe_round.get_reached_nodes():
+            return False
+        if not all(ping.is_complete and ping.outcome == ProbeOutcome.NO_ANSWER for ping in pings):
+            return False
+        reporter_sites = {
+            nodes[reporter].site
+            for reporter, sources in self._suspicions.items()
+            if self._is_available(reporter) and not probe_round.pings.keys().isdisjoint(sources)
+        }
+        return len(reporter_sites - {site}) >= MIN_SUSPECTING_SITE_COUNT
 
     def _is_receiving(self, probe_round: _ProbeRound, suspect: int, site: int) -> bool:
         if any(suspect in self._suspicions.get(node, ()) for node in self._site_nodes[site]):
