@@ -43,7 +43,9 @@ _TRANSIT_WEIGHT = 0.3
 _LOADED_SCHEDULING_MS = 17.0
 _DETOUR_SHARE = 0.75  # Of the detour that a tree may take. The rest is for slower relays.
 # In a running cluster, a further trunk counts with this factor, and other trunks must save this share of the cost.
-_NEW_TRUNK_FACTOR, _MIN_GAIN = 1.1, 0.03
+_NEW_TRUNK_FACTOR, _MIN_GAIN = 1.5, 0.03
+# Its search starts at this temperature, which keeps most trunks. A higher one would replace all for a small gain.
+_WARM_START_TEMPERATURE = 0.15
 _MIN_STEP_COUNT = 20
 # A move closes a trunk, swaps it for one with its target, swaps it for one with its source, or opens one.
 _CLOSING_SHARE, _TARGET_SWAP_SHARE, _OPENING_SHARE = 0.15, 0.5, 0.1
@@ -244,7 +246,11 @@ class LeaseSearch:
         trunks = best_trunks = self._current if late_ms <= _MAX_LATE_MS else np.union1d(self._current, self._fastest)
         move_count = min(_MOVES_PER_CANDIDATE * len(self._trunks), _MAX_SEARCH_WORK / problem.bounds_ms.size)
         step_count = max(math.ceil(move_count * problem.bounds_ms.size / _STEP_WORK), _MIN_STEP_COUNT)
-        schedule = [np.geomspace(*ends, step_count) * self._cost_scale for ends in (_TEMPERATURES, _LATE_COSTS_PER_MS)]
+        temperatures, late_costs = _TEMPERATURES, _LATE_COSTS_PER_MS
+        if late_ms < _UNREACHABLE_DELAY_MS:
+            trunks = self._current
+            temperatures, late_costs = (_WARM_START_TEMPERATURE, temperatures[1]), (late_costs[1], late_costs[1])
+        schedule = [np.geomspace(*ends, step_count) * self._cost_scale for ends in (temperatures, late_costs)]
         for temperature, late_cost_per_ms in zip(*schedule, strict=True):
             draws = self._rng.random((math.ceil(move_count / step_count), 4))
             trunks, best_trunks = _anneal_trunks(problem, trunks, best_trunks, temperature, late_cost_per_ms, draws)
