@@ -163,7 +163,7 @@ def test_table_holds_no_block_of_an_expired_or_released_channel(is_released):
     assert arena.view.obj is first_block
 
 
-def test_busy_arena_replaces_its_large_blocks_by_ones_with_huge_pages_without_waiting(monkeypatch):
+def test_busy_arena_replaces_its_blocks_by_ones_with_huge_pages_without_waiting(monkeypatch):
     futures = []
     monkeypatch.setattr(receive_arena, "prefault_memory", lambda *_: futures.append(Future()) or futures[-1])
     monkeypatch.setattr(receive_arena, "MAX_SMALL_BLOCK_COUNT", 1)
@@ -175,5 +175,4 @@ def test_busy_arena_replaces_its_large_blocks_by_ones_with_huge_pages_without_wa
             arena.take_data(len(arena.view), now_s=0.0)
             while is_prefaulted and futures:
                 futures.pop().set_result(None)
-        large_blocks = [frame.obj for frame in frames if len(frame.obj) == LARGE_BLOCK_SIZE]
-        assert {block.has_huge_pages for block in large_blocks} == {is_prefaulted}
+        assert {frame.obj.has_huge_pages for frame in frames} == {is_prefaulted}

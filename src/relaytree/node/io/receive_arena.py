@@ -43,7 +43,7 @@ class ReceiveArena:
     def __init__(self) -> None:
         self._full_blocks: deque[tuple[float, Block]] = deque()  # With the time at which each was filled.
         self._spare_block: Block | None = None
-        self._huge_block: tuple[Block, Future[None]] | None = None  # With its prefaulting.
+        self._huge_blocks: dict[int, tuple[Block, Future[None]]] = {}  # By size, with their prefaulting.
         self._start_block(_create_block(BLOCK_SIZE))
 
     def take_data(self, size: int, now_s: float) -> None:
@@ -52,8 +52,9 @@ class ReceiveArena:
         if self.offset > self.max_offset:
             self._full_blocks.append((now_s, self._block))
             block = self._take_reusable_block()
-            if block is not None and len(block) == LARGE_BLOCK_SIZE and not block.has_huge_pages:
-                block = self._take_huge_block() or block
+            is_busy = len(self._full_blocks) >= MAX_SMALL_BLOCK_COUNT // 2
+            if block is not None and not block.has_huge_pages and (is_busy or len(block) == LARGE_BLOCK_SIZE):
+                block = self._take_huge_block(len(block)) or block
             self._start_block(block or self._take_new_block())
 
     def store_frame(self, header: bytes, payload: bytes | memoryview, now_s: float) -> bytes | memoryview:
@@ -75,9 +76,10 @@ class ReceiveArena:
             blocks.popleft()
         if len(blocks) < MIN_PREFAULT_BLOCK_COUNT:
             self._spare_block = None
+            self._huge_blocks.pop(BLOCK_SIZE, None)
         if blocks and blocks[-1][0] < idle_time_s and LARGE_BLOCK_SIZE in (len(self._block), len(blocks[-1][1])):
             blocks.clear()
-            self._huge_block = self._spare_block = None
+            self._huge_blocks, self._spare_block = {}, None
             self._start_block(_create_block(BLOCK_SIZE))
 
     def _start_block(self, block: Block) -> None:
@@ -97,21 +99,20 @@ class ReceiveArena:
             prefault_memory(self._spare_block, 0, len(self._spare_block))
         return block
 
-    def _take_huge_block(self) -> Block | None:
-        """Return a large block with huge pages if one is ready. One at a time is prepared, to replace another block.
+    def _take_huge_block(self, size: int) -> Block | None:
+        """Return a block with huge pages if one is ready. One of each size is prepared at a time, to replace another.
 
         The kernel copies into huge pages faster, and splices them with fewer references. But a virtual machine's host
-        can take 8 ms to back one, so a growing arena must not wait for them. See journal/compiled-forwarding.md.
+        can take 8 ms to back one, so a growing arena must not wait for them. See journal/compiled-link-state.md.
         """
-        if self._huge_block is None:
-            block = _create_block(LARGE_BLOCK_SIZE)
+        if size not in self._huge_blocks:
+            block = _create_block(size)
             block.has_huge_pages = True
             with contextlib.suppress(OSError):  # The kernel has none.
                 block.madvise(mmap.MADV_HUGEPAGE)
-            self._huge_block = block, prefault_memory(block, 0, len(block), _MAX_HUGE_PAGE_TIME_SHARE)
-        elif self._huge_block[1].done():
-            (block, _), self._huge_block = self._huge_block, None
-            return block
+            self._huge_blocks[size] = block, prefault_memory(block, 0, size, _MAX_HUGE_PAGE_TIME_SHARE)
+        elif self._huge_blocks[size][1].done():
+            return self._huge_blocks.pop(size)[0]
         return None
 
     def _take_reusable_block(self) -> Block | None:
