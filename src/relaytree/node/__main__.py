@@ -1,5 +1,6 @@
 """The interpreter into which `relaytree node` executes. Its one argument is the `ProcessOptions` as JSON."""
 
+import gc
 import os
 import sys
 from pathlib import Path
@@ -18,6 +19,7 @@ def _log_compilation() -> None:
 
 
 def main() -> None:
+    gc.disable()  # The imports leave little garbage, and their collections would delay a restart by 0.2 s.
     options = msgspec.json.decode(sys.argv[1], type=ProcessOptions, dec_hook=lambda _type, path: Path(path))
     configure_logging(options.name)
     # A node uses no linear algebra. numpy would start a thread for each CPU, and numba would import scipy for 0.2 s.
@@ -27,6 +29,8 @@ def main() -> None:
 
     with report_first_compilation(_log_compilation):
         from relaytree.node.process import run_node
+    gc.freeze()
+    gc.enable()
     run_node(options)
 
 
