@@ -29,8 +29,8 @@ def compute_scheduling_delays_ms(links) -> tuple[int, int]:
 
 def test_ingest_viewers_and_tls_each_add_delay() -> None:
     assert compute_scheduling_delays_ms(plan_links(1, 1, 2, 100)) == (8, 10)
-    assert compute_scheduling_delays_ms(plan_links(300, 1, 2, 100)) == (14, 10)
-    assert compute_scheduling_delays_ms(plan_links(300, 300, 2, 100)) == (14, 11)
+    assert compute_scheduling_delays_ms(plan_links(300, 1, 2, 100)) == (15, 10)
+    assert compute_scheduling_delays_ms(plan_links(300, 300, 2, 100)) == (15, 11)
     plain_ms, tls_ms = (compute_scheduling_delays_ms(plan_links(40, 40, 4, 50_000, each)) for each in (False, True))
     assert tls_ms[0] > plain_ms[0] and tls_ms[1] > plain_ms[1]
 
@@ -38,6 +38,6 @@ def test_ingest_viewers_and_tls_each_add_delay() -> None:
 def test_relays_get_less_output_with_tls() -> None:
     plain_gbps, tls_gbps = (
         np.bincount(links["source"], links["limit_kbps"]).max() / 1e6
-        for links in (plan_links(2, 2, 60, 300_000, has_data_tls) for has_data_tls in (False, True))
+        for links in (plan_links(2, 2, 80, 300_000, has_data_tls) for has_data_tls in (False, True))
     )
-    assert tls_gbps < 15.5 and plain_gbps > 17  # Limits include headroom.
+    assert tls_gbps < 18 and plain_gbps > 24  # Limits include headroom.

@@ -11,16 +11,16 @@ from numpy.typing import NDArray
 IDLE_SCHEDULING_DELAY_MS = 8.0
 # An edge also receives the frame from a link. See journal/T4-delay-margin-refuses-feasible-pair.md.
 RECEIVE_DELAY_MS = 2.0
-_DELAY_MS_PER_CORE = 7.0  # Of the relay process.
+_DELAY_MS_PER_CORE = 9.0  # Of the relay process, whose tick grows with its load.
 _DELAY_MS_PER_CHILD = 0.015
-_CORES_PER_OUTPUT_GBPS = 0.04
+_CORES_PER_OUTPUT_GBPS = 0.027
 # This includes the frame's delivery to the viewer workers, whose cost does not depend on the number of viewers.
-_CORES_PER_RECEIVED_FPS = 18e-6
-_CORES_PER_PUBLISHED_FPS = 100e-6
+_CORES_PER_RECEIVED_FPS = 14e-6
+_CORES_PER_PUBLISHED_FPS = 85e-6
 # A relay gets more only if no other edge of its site can take it. This counts output as reserved, not as sent.
-_PREFERRED_RELAY_CORES = 1.1
+_PREFERRED_RELAY_CORES = 0.8
 # Of input and output, in the event loop's thread. It decrypts alone, and shares the encryption with its helpers.
-_TLS_CORES_PER_GBPS = 0.035
+_TLS_CORES_PER_GBPS = 0.02
 _MIN_PREFERRED_OUTPUT_KBPS = 2e6
 
 Floats = NDArray[np.float64]
