@@ -41,7 +41,7 @@ def trim_leases(network: Network, graph: SiteGraph, editor: TreeEditor, max_move
         channels = rng.permutation(network.find_channels_on(np.empty(0, np.intp), np.array([trunk])))
         sums_kbps = np.cumsum(network.state.channels["rate_kbps"][channels])
         batch = editor.describe_channels(channels[: np.searchsorted(sums_kbps, _CANDIDATE_RATE_FACTOR * rate_kbps) + 1])
-        can_buy = max_moved_count == np.inf and is_exceeded[trunk] and graph.prepaid_kbps[trunk] == 0
+        can_buy = max_moved_count == np.inf and is_exceeded[trunk]
         for free_kbps in _iterate_free_rates(network, graph, trunk, rate_kbps, savings[trunk] * can_buy):
             trees, rows = _find_detours(network, graph, editor, batch, trunk, rate_kbps, free_kbps)
             moved_count = np.count_nonzero((trees != batch.trees)[rows] & (trees[rows] != NO_ARC))
