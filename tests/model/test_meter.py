@@ -68,3 +68,9 @@ def test_idle_stream_may_return_to_its_declared_rate() -> None:
     descriptors = measure_stream(VideoKind.VBR, 300, lambda _, size_bytes: size_bytes / 4)
     assert descriptors[max(descriptors)].mean_kbps < CHANNEL.bitrate_kbps / 3
     assert compute_envelope(descriptors[max(descriptors)]).rate_kbps >= CHANNEL.bitrate_kbps
+
+
+def test_descriptor_of_a_busy_scene_is_replaced_within_12_s_of_its_end() -> None:
+    descriptors = measure_stream(VideoKind.CBR, 319, lambda time_s, size_bytes: size_bytes * (1 + (302 < time_s < 306)))
+    max_deviation_kbps = max(item.deviation_kbps for time_s, item in descriptors.items() if time_s > 302)
+    assert descriptors[max(descriptors)].deviation_kbps < 0.5 * max_deviation_kbps

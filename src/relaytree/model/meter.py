@@ -30,10 +30,12 @@ _PRIOR_BURST_S = 0.8
 _PRIOR_VARIATION = 0.3
 # A burst is this multiple of the 4-norm of the largest picture in each bin.
 _BURST_FACTOR = 2.1
-# A rise by `_RAISE_FRACTION` is published at once, and any change by `_REFRESH_FRACTION` at the next refresh.
+# A rise by `_RAISE_FRACTION` is published at once, and one by `_REFRESH_FRACTION` at the next refresh.
 _RAISE_FRACTION = 0.4
 _REFRESH_FRACTION = 0.25
 _REFRESH_BIN_COUNT = 120
+# Most descriptors are published in a busy scene, so with equal thresholds they would stay above their averages.
+_FALL_FRACTION, _FALL_BIN_COUNT = 0.1, 40
 _MEAN_SENSITIVITY = 3.0
 # Each time that a stream's age doubles, a change by this fraction is published, which removes the prior's bias.
 _SETTLING_FRACTION = 0.05
@@ -163,7 +165,7 @@ def record_frame(meter: MutableSequence[float], size_kbit: float, interval_s: fl
         return False
 
     # Each complete bin adds one sample to the averages.
-    rate_kbps, min_change = meter[_WINDOW_KBIT] / RATE_WINDOW_S, math.inf
+    rate_kbps, min_change, min_fall = meter[_WINDOW_KBIT] / RATE_WINDOW_S, math.inf, math.inf
     while meter[_BIN_ELAPSED_S] >= _BIN_DURATION_S:
         meter[_BIN_ELAPSED_S] -= _BIN_DURATION_S
         meter[_BIN_INDEX] += 1
@@ -184,6 +186,8 @@ def record_frame(meter: MutableSequence[float], size_kbit: float, interval_s: fl
                 min_change = _SETTLING_FRACTION
         meter[_WINDOW_KBIT] -= meter[_FIRST_BIN + bin_index % _BIN_COUNT]
         meter[_FIRST_BIN + bin_index % _BIN_COUNT] = meter[_BIN_PEAK_KBIT] = 0.0
+        if bin_index % _FALL_BIN_COUNT == 0 and bin_index >= _REFRESH_BIN_COUNT:
+            min_fall = _FALL_FRACTION
         if bin_index % _REFRESH_BIN_COUNT == 0:
             refresh_count = bin_index // _REFRESH_BIN_COUNT
             min_change = _REFRESH_FRACTION if refresh_count & (refresh_count - 1) else _SETTLING_FRACTION
@@ -209,7 +213,7 @@ def record_frame(meter: MutableSequence[float], size_kbit: float, interval_s: fl
     burst_change = burst_kbit / meter[BURST_KBIT] - 1
     deviation_change = (deviation_kbps - meter[DEVIATION_KBPS]) / max(meter[DEVIATION_KBPS], mean_kbps / 100)
     rise, fall = max(mean_change, burst_change, deviation_change), -min(mean_change, burst_change, deviation_change)
-    if max(rise, fall) > min_change:
+    if rise > min_change or fall > min(min_change, min_fall):
         meter[MEAN_KBPS] = meter[BURST_KBIT] = meter[DEVIATION_KBPS] = 0.0
     elif rise <= _RAISE_FRACTION:
         return False
