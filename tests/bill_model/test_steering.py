@@ -19,6 +19,7 @@ from relaytree.planning.engine import PlanningEngine
 from relaytree.planning.settings import PlannerSettings
 from relaytree.testbed.bill_model.metro_bound import compute_metro_lower_bound
 from relaytree.testbed.bill_model.network import Network
+from relaytree.testbed.bill_model.repairs import find_unrepaired_pairs
 from relaytree.testbed.bill_model.simulator import SimulationSettings, simulate_scenario
 from relaytree.testbed.bill_model.snapshot import compute_first_plan
 from relaytree.testbed.bill_model.steering import Steering, add_viewer_capacities, select_edge
@@ -91,6 +92,16 @@ def test_listed_edges_and_standby_admit_their_channels_without_epoch(has_headroo
     pairs = {(channel, edge) for channel in channels for edge in (1, standby, *node_plan.list_viewer_edges(channel))}
     assert len(pairs) > 2 * CHANNEL_COUNT
     assert network.join_channels(*np.array(sorted(pairs)).T.copy()).all() == has_headroom
+
+
+def test_joins_of_listed_edges_survive_the_failure_of_any_edge():
+    engine = PlanningEngine(create_empty_plan(TOPOLOGY), PlannerSettings(max_relays_per_site=1))
+    report_audience(engine, 1, dict.fromkeys(range(CHANNEL_COUNT), 900), range(6))
+    network, channels = Network(engine.plan), np.arange(CHANNEL_COUNT)
+    node_plan = create_node_plan(UpdateBuilder(compute_snapshot(engine.plan), "hash"), 1)
+    pairs = {(channel, edge) for channel in channels for edge in (1, *node_plan.list_viewer_edges(channel))}
+    assert network.join_channels(*np.array(sorted(pairs)).T.copy()).all()
+    assert find_unrepaired_pairs(network.overlay, np.arange(EDGE_COUNT + 1) > 0).tolist() == []
 
 
 def test_home_edges_are_those_of_nodes():

@@ -99,6 +99,7 @@ class Planner:
         self.slow_links = SlowLinks(self.network, self._saved_state)
         self.standby_plane = StandbyPlane(self.network, self.graph, settings, self._saved_state)
         self.lanes = LaneLayout(self.network, self.graph, self.editor, settings, strategy, self._saved_state.lanes)
+        self.lanes.steered_shares = self.demand.viewer_edges.steered_shares
         self._lane_descriptors = self.descriptors.adopted  # Those that `_iterate_lanes` has seen.
         self.floors = LinkFloors(self.network, self.editor, self.router, self.lanes)
         self._bypasses = BypassSpare(self.network, self.graph)
@@ -403,8 +404,7 @@ class Planner:
     def update_heal_headroom(self) -> None:
         """Size the headroom for the pairs that a heal would request, and for the listed edges of steered viewers."""
         healed_pairs = self.disconnected_pairs.update_pairs(self.editor.now_s)
-        pairs = np.hstack([healed_pairs, self.demand.viewer_edges.list_reserved_pairs()])
-        size_heal_headroom(self.network, HealDemand(*pairs.take(np.argsort(pairs[0], kind="stable"), axis=1)))
+        size_heal_headroom(self.network, healed_pairs, HealDemand(*self.demand.viewer_edges.list_reserved_pairs()))
         if self.network.tariffs.has_leases:
             headrooms = self.network.state.headrooms[: self.network.link_count]
             rates_kbps = sum(headrooms[f"{kind}_kbps"] for kind in ("protection", "join", "deputy", "heal"))

@@ -15,13 +15,16 @@ from relaytree.planning.tables.state import DRAINED, DRAINING, PREFERRED_RELAY, 
 # Above this utilization a trunk or a site's egress costs more, up to the factor at which it is full.
 _CONGESTION_THRESHOLD = 0.75
 _FULL_COST_FACTOR = 3.0
-# A relay's failure moves 1 / relay count of its site's traffic, which the standby plane must hold.
+# A relay's failure moves 1 / relay count of its site's traffic, which the standby plane must hold. The `trunk_factors`
+# of wide lanes include that cost.
 _TRANSIT_WEIGHT = 2.0
 # A channel with enough slack gets a tree that has a share of `hop_margin_ms` on every hop and still leaves an allowance
 # for queueing. This limits its depth.
 MARGIN_SHARES = (0.0, 0.5, 1.0)
 _MIN_SLACK_FOR_MARGIN_MS, _MIN_SLACK_FOR_HALF_MARGIN_MS = 250.0, 150.0
 _QUEUEING_ALLOWANCE_MS, _RAISED_QUEUEING_ALLOWANCE_MS = 140.0, 200.0
+# Without lanes, a dense network has many thin links. A longer queue lowers their rate for coinciding keyframes.
+_WIDE_QUEUEING_ALLOWANCE_MS, _UNLANED_QUEUEING_ALLOWANCE_MS = 130.0, 180.0
 # A channel whose fastest paths take this share of its bound with the whole margin gets half of the margin.
 _DEEP_BOUND_FRACTION = 0.88
 # Any other tree leaves this share of its bound for queueing, or this share of the slack if that is less.
@@ -49,6 +52,7 @@ class SiteGraph:
         self.start_count = min(self.search_count // max(len(network.state.channels), 1), _MAX_START_COUNT)
         self.trunk_spare_kbps = np.zeros(len(self.sources))  # The failure spare, which trees should leave free.
         self.trunk_factors = np.ones(len(self.sources))  # Of the prices: the burst headroom that lanes expect.
+        self.is_dense = self.has_wide_lanes = False  # Sites receive hundreds of channels; and those follow lanes.
         self.trunk_headroom_kbps = np.zeros(len(self.sources))  # All that a lease must cover beside `used_kbps`.
         self._sized_kbps = np.zeros(len(self.sources))  # The `used_kbps` for which it was sized.
         self.prepaid_kbps = network.tariffs.committed_kbps  # Also a lease whose term runs on.
@@ -223,7 +227,7 @@ class SiteGraph:
         """Return the cost of each trunk to a primary tree, at these price factors and utilizations."""
         congestion = (utilizations - _CONGESTION_THRESHOLD).clip(0)
         factors = 1 + (_FULL_COST_FACTOR - 1) * (congestion / (1 - _CONGESTION_THRESHOLD)) ** 2
-        if self._is_protected:
+        if self._is_protected and not self.has_wide_lanes:
             relay_counts = self.relay_counts[self.sources]
             factors += np.where(relay_counts > 0, _TRANSIT_WEIGHT / relay_counts.clip(1), 0)
         # An origin that cannot send two copies of every channel sends one.
@@ -252,7 +256,9 @@ class SiteGraph:
         has_margin = (slack_ms >= _MIN_SLACK_FOR_MARGIN_MS) & (margin_ms + _MIN_DETOUR_MS <= bounds_ms)
         is_margin_raised = self.hop_margin_ms > DEDICATED_HOST_HOP_MARGIN_MS
         levels = np.where(has_margin & (is_margin_raised | ~has_half), 2, has_half)
-        allowance_ms = _RAISED_QUEUEING_ALLOWANCE_MS if is_margin_raised else _QUEUEING_ALLOWANCE_MS
+        allowance_ms = _WIDE_QUEUEING_ALLOWANCE_MS if self.has_wide_lanes else _UNLANED_QUEUEING_ALLOWANCE_MS
+        allowance_ms = allowance_ms if self.is_dense else _QUEUEING_ALLOWANCE_MS
+        allowance_ms = _RAISED_QUEUEING_ALLOWANCE_MS if is_margin_raised else allowance_ms
         tree_bounds_ms = (
             required_ms + slack_ms - queueing_ms,
             np.maximum(bounds_ms - allowance_ms, half_ms + _DEEP_DETOUR_MS),

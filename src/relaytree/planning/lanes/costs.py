@@ -10,7 +10,7 @@ from relaytree.planning.lanes.demand import LaneDemand
 from relaytree.planning.lanes.relays import TARGET_UTILIZATION
 from relaytree.planning.steiner.graph import Floats
 from relaytree.planning.tables.network import Network
-from relaytree.planning.tables.state import MAX_LANE_COUNT, RESERVE_RELAY
+from relaytree.planning.tables.state import MAX_LANE_COUNT, RESERVE_RELAY, STANDBY
 
 # A typical link's queue delay, as a share of the delay bound.
 _QUEUE_BOUND_FRACTION = 0.3
@@ -25,6 +25,9 @@ _STANDBY_PRICE_FACTOR = 1.5
 _FEED_WEIGHT, _MIN_GAIN_SHARE = 3.0, 0.05
 # Lanes are narrow enough for the trunk spare that no other site could send to take this share of a usable egress.
 _MAX_HUB_SHARE = 0.7
+# A standby has spare for all of its site's steered traffic. Above this share of its egress, that and its trunks are
+# likely to require a further standby, which is one relay less. A site keeps this many relays.
+_MAX_STEERED_SHARE, _MIN_RELAY_COUNT = 0.25, 3
 # Factors for the spare on a trunk, and for the bursts and the further relays in a site.
 _TRUNK_HEADROOM, _RELAY_HEADROOM = 1.2, 1.5
 # Join headroom is about this share of the traffic, and this many channels.
@@ -96,15 +99,22 @@ class LinkModel:
 
 
 class LaneCosts:
-    def __init__(self, network: Network, demand: LaneDemand, is_protected: bool) -> None:
+    def __init__(
+        self, network: Network, demand: LaneDemand, is_protected: bool, steered_shares: Floats | float = 0.0
+    ) -> None:
         state, trunks = network.state, network.trunks
         self._network, self._is_protected = network, is_protected
         self.model = LinkModel(network, np.count_nonzero(demand.edge_shares, axis=1))
         self._relay_counts = network.sum_by_site(state.nodes["is_edge"] & (state.nodes["rank"] <= RESERVE_RELAY))
         self._edge_kbps = demand.edge_kbps.sum(axis=0)
+        # A steered viewer is at its gateway, whose own spare does not depend on the number of lanes.
+        self._direct_kbps = self._edge_kbps * (1 - steered_shares)
         self._site_kbps = demand.channel_kbps.astype(np.float32) @ demand.site_probabilities
         edge_egress_kbps = network.sum_by_site(state.nodes["egress_kbps"] * state.nodes["is_edge"])
         self._egress_kbps = TARGET_UTILIZATION * edge_egress_kbps / np.diff(state.site_offsets).clip(1)
+        steered_kbps = network.sum_by_site(self._edge_kbps - self._direct_kbps)
+        is_divided = (steered_kbps > _MAX_STEERED_SHARE * self._egress_kbps) & (self._relay_counts > _MIN_RELAY_COUNT)
+        self._relay_counts -= is_divided & (network.sum_by_site(state.nodes["rank"] == STANDBY) == 1)
         self.is_origin_trunk = np.diff(state.site_offsets)[trunks["source_site"]] == 0
         sent_kbps = demand.channel_kbps * demand.site_probabilities.sum(axis=1).clip(max=1)
         self._origin_lane_kbps = np.zeros((len(network.origins), MAX_LANE_COUNT))
@@ -196,10 +206,11 @@ class LaneCosts:
     def _compute_local_cost(self, lane_count: int, divisors: Floats) -> float:
         network, sites = self._network, self._network.state.nodes["site"]
         gateway_counts = self._relay_counts.clip(1, lane_count)
-        link_kbps = self.model.size_primary_links(self._edge_kbps / gateway_counts[sites])
+        link_kbps = self.model.size_primary_links(self._direct_kbps / gateway_counts[sites])
         site_kbps = gateway_counts * self._add_feeds(network.sum_by_site(link_kbps), gateway_counts)
         if self._is_protected:
-            spare_kbps = self.model.size_spare(self._edge_kbps, divisors[sites])
+            spare_kbps = self.model.size_spare(self._direct_kbps, divisors[sites])
+            spare_kbps += self.model.size_spare(self._edge_kbps - self._direct_kbps, 1)
             site_kbps += self._add_feeds(network.sum_by_site(spare_kbps), divisors)
         return float(network.state.hops["price"][len(network.trunks) : -1] @ site_kbps)
 

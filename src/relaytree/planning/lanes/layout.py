@@ -40,7 +40,7 @@ _TYPICAL_LANE_COUNT = 10  # Until the first layout.
 
 
 class LaneLayout:
-    """Writes the lane tables of the `State`, and the `trunk_factors` of the `SiteGraph`."""
+    """Writes the lane tables of the `State`, and the density and `trunk_factors` of the `SiteGraph`."""
 
     def __init__(
         self,
@@ -55,10 +55,10 @@ class LaneLayout:
         self._is_enabled = strategy.has_lanes and not strategy.is_relay_hashed
         self._backbone = self._create_plain_backbone(0)
         self._is_followed = self._is_demand_assumed = False
-        self._is_disjoint = True
         self._pair_count = self._full_plan_pair_count = 0
         self._overhead, self._searched_scales = 0.0, np.full(2, np.inf)
         self.floor_share = 0.0  # Of a link's mean rate: what relays hold for `LinkFloors.common_share`.
+        self.steered_shares = np.zeros(len(network.state.nodes))  # Of each node's subscriptions.
         self.saved_lanes = saved_lanes
         self._rates: LaneRates | None = None  # As of the last `update_layout`.
         self._unsearched_plan_count, self._lease_search_kbps = _SEARCH_INTERVAL, np.inf
@@ -71,7 +71,7 @@ class LaneLayout:
     @property
     def trunk_shares(self) -> Floats:
         """The `SiteTraffic.trunk_shares` that the standby trees should avoid; empty if they are not known yet."""
-        return self._backbone.traffic.trunk_shares * self._is_disjoint
+        return self._backbone.traffic.trunk_shares * (not self._graph.is_dense)
 
     def is_update_due(self, pair_count: int, has_new_descriptors: bool) -> bool:
         """Return whether the demand or its variability has grown so much that `update_layout` should not wait."""
@@ -89,13 +89,13 @@ class LaneLayout:
             self._full_plan_pair_count = pair_count
         self._pair_count, self._overhead = pair_count, self._compute_overhead()
         demand = sum_lane_demand(network, self._is_demand_assumed)
-        costs = LaneCosts(network, demand, self._settings.protection != Protection.NONE)
+        costs = LaneCosts(network, demand, self._settings.protection != Protection.NONE, self.steered_shares)
         site_counts = demand.site_probabilities.sum(axis=0)
-        self._is_disjoint = bool(site_counts.sum() <= _MAX_DISJOINT_CHANNEL_COUNT * np.count_nonzero(site_counts))
+        self._graph.is_dense = bool(site_counts.sum() > _MAX_DISJOINT_CHANNEL_COUNT * np.count_nonzero(site_counts))
         threshold = _STOP_OVERHEAD if self._is_followed else _START_OVERHEAD
         is_followed = self._is_enabled and costs.model.compute_unlaned_overhead() > threshold
         is_rearranged, self._is_followed = is_first or is_followed != self._is_followed, is_followed
-        old_lane_count = self._backbone.lane_count
+        old_lane_count, self._graph.has_wide_lanes = self._backbone.lane_count, is_followed and self._graph.is_dense
         if is_followed:
             is_rearranged |= self._update_backbone(demand, costs, is_rearranged, is_full_plan)
         else:

@@ -24,7 +24,7 @@ _FULL_RANGE_ROUND_COUNT, _MAX_COUNT_STEP = 2, 3
 _AVERAGED_ROUND_COUNT = 3
 _MAX_OVERLOAD_STEP = 1.5
 # Each further lane of a gateway raises the spare of all sites below it, which costs about this many times one trunk.
-_TRANSIT_WEIGHT = 1.0
+_TRANSIT_WEIGHT = 3.0
 # Without lanes, the further trunks of an origin site cost about this many of the largest channels in join headroom and
 # in detours of the standby tree, up to this share of their price. The previous choice keeps the last advantage.
 _ORIGIN_TRUNK_CHANNEL_COUNT, _MAX_ORIGIN_SURCHARGE, _ORIGIN_HYSTERESIS = 10, 0.5, 0.02

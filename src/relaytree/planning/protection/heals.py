@@ -32,16 +32,24 @@ _REPLAY_TIME_S = 1.0
 _KEYFRAME_AGE_S = 0.4
 
 
-def size_heal_headroom(network: Network, demand: HealDemand) -> None:
-    """Write `heal_kbps`, with which all pairs of `demand` can join: on retained routes, lanes or standbys."""
-    (channels, edges), node_count = demand, len(network.state.nodes)
+def size_heal_headroom(network: Network, demand: HealDemand, listed_pairs: HealDemand) -> None:
+    """Write `heal_kbps`, with which all pairs can join: on retained routes, lanes or standbys.
+
+    This headroom has no copy through a deputy. So the `listed_pairs` of steered viewers also get it on their primary
+    paths, and that on their standbys' links is their failure spare.
+    """
+    state, node_count = network.state, len(network.state.nodes)
+    pairs, is_edge = np.hstack([demand, listed_pairs]), state.nodes["local_backup"][listed_pairs.edges] < INGRESS
     if network.has_heal_headroom:
         clear_headroom(network, (*HEAL_FIELDS, "heal_kbps"))
-    network.has_heal_headroom, visited_channels = len(channels) > 0, np.full(node_count, NO_INDEX)
-    # The calls without pairs let `compile_kernels` compile the kernels.
-    while (count := _sum_heals(network.state, channels, edges, visited_channels)) < len(channels):
-        channels, edges = channels[count:], edges[count:]
-        network.reserve_rows(node_count)
+    network.has_heal_headroom = pairs.size > 0
+    for rows, is_primary in ((pairs, False), (np.array(listed_pairs)[:, is_edge], True)):
+        channels, edges = rows.take(np.argsort(rows[0], kind="stable"), axis=1)
+        visited_channels = np.full(node_count, NO_INDEX)
+        # The calls without pairs let `compile_kernels` compile the kernels.
+        while (count := _sum_heals(network.state, channels, edges, is_primary, visited_channels)) < len(channels):
+            channels, edges = channels[count:], edges[count:]
+            network.reserve_rows(node_count)
     _size_heals(network.state, network.link_count * network.has_heal_headroom)
 
 
@@ -105,13 +113,15 @@ def _sum_resumes(
 
 
 @entry_kernel
-def _sum_heals(state: State, channels: Positions, edges: Positions, visited_channels: Positions) -> int:
+def _sum_heals(
+    state: State, channels: Positions, edges: Positions, has_primary_paths: bool, visited_channels: Positions
+) -> int:
     """Add each channel once to each link of its pairs' paths. Return the number of pairs that fit the link table."""
     for row, channel_index in enumerate(channels):
         if state.counters[LINK_COUNT] + len(state.nodes) > len(state.links):
             return row
         channel, flags, node = state.channels[channel_index], state.flags[channel_index], edges[row]
-        is_primary = _is_primary_path_joined(state, channel_index, node)
+        is_primary = has_primary_paths or _is_primary_path_joined(state, channel_index, node)
         while node != channel.origin and not flags[node] & ACTIVE and visited_channels[node] != channel_index:
             visited_channels[node], source = channel_index, _get_join_source(state, channel_index, node, is_primary)
             if source == NO_NODE:

@@ -190,13 +190,14 @@ def _sum_joins(
                 state.parents[channel_index],
             )
             rate_kbps, burst_density, variance_density = _get_load(channel)
-            lane_parents = state.lane_parents[channel.lane]
+            lane_parents, gateways = state.lane_parents[channel.lane], state.lane_gateways[channel.lane]
             for site in range(len(sites)):
                 sites[site].arrival_count, sources[channel_index, site] = 0.0, NO_NODE
             for site in range(len(sites)):
                 node, arrival_count, passed_share = to_int(standbys[site]), arrivals[channel_index, site], np.float32(0)
                 if arrival_count < 0 or node == NO_NODE:
                     continue
+                is_on_lane = gateways[site] != NO_NODE and flags[gateways[site]] & ACTIVE != 0
                 for row in range(state.site_offsets[site], state.site_offsets[site + 1]):
                     item = joins[group, np.uint32(row)]
                     edge, passed_share, item.passed_share = item.edge, item.passed_share, np.float32(0)
@@ -204,7 +205,7 @@ def _sum_joins(
                         continue
                     parent, passed_share = parents[edge], passed_share + item.arrival_share
                     probability = _compute_probability(arrival_count * passed_share)
-                    if rate_kbps <= item.max_lane_rate_kbps and parent == lane_parents[edge] and flags[parent] & ACTIVE:
+                    if rate_kbps <= item.max_lane_rate_kbps and parent == lane_parents[edge] and is_on_lane:
                         item.lane_mean_kbps += probability * rate_kbps
                         probability, passed_share = overflow_share * probability, overflow_share * passed_share
                     _add_join(item, rate_kbps, burst_density, variance_density, probability)
