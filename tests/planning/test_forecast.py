@@ -64,3 +64,11 @@ def test_start_rate_equals_the_rate_at_which_empty_sites_gain_a_viewer():
     rates = forecast.compute_start_rates(counts)
     assert rates[counts > 0].max() == 0
     assert rates[counts == 0].mean() == pytest.approx(mean_audience / forecast.session_duration_s, rel=0.1)
+
+
+def test_start_rates_follow_the_audiences_of_sites_with_equal_pair_counts():
+    counts, forecast = np.tile([9, 1, 1], (100, 1)), Forecast(np.arange(3), 100)
+    counts[0, :2] = 0
+    forecast.record_changes(*np.indices(counts.shape).reshape(2, -1), np.zeros(counts.size), counts.ravel())
+    rates = forecast.compute_start_rates(counts)
+    assert rates[0, 0] == pytest.approx(9 * rates[0, 1], rel=1e-4) and rates[0, 1] > 0

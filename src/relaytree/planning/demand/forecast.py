@@ -67,7 +67,9 @@ class Forecast:
 
         In equilibrium a channel gains sites as fast as it loses those with one viewer. Large sites get most of them.
         """
-        site_sizes = np.bincount(self._node_sites, self.edge_pair_counts, site_viewers.shape[1]).astype(np.float32)
+        # Pairs would not measure the size of a steered site, which has about one for each channel.
+        weights = (_MAX_WEIGHTED_AUDIENCE / (site_viewers.sum(axis=1) + _MAX_WEIGHTED_AUDIENCE)).astype(np.float32)
+        site_sizes = np.einsum("c,cs->s", weights, site_viewers, dtype=np.float32, casting="unsafe")
         rates: NDArray[np.float32] = (site_viewers == 0) * site_sizes
         rates *= (np.count_nonzero(site_viewers == 1, axis=1) / rates.sum(axis=1).clip(1)).astype(np.float32)[:, None]
         rates.clip(max=1, out=rates)
