@@ -32,7 +32,8 @@ def test_pause_of_a_relay_behind_a_full_trunk_ends_no_stream(seed, relay, delay_
     [
         (1, 10, 1.05),
         (2, 100, 0.9),
-        pytest.param(2, 100, 1.05, marks=pytest.mark.xfail(reason="X6", strict=True, raises=AssertionError)),
+        (2, 100, 1.05),
+        pytest.param(15, 100, 1.05, marks=pytest.mark.xfail(reason="X6", strict=True, raises=AssertionError)),
     ],
 )
 def test_pause_with_a_slow_verdict_ends_no_stream(monkeypatch, seed, delay_ms, verdict_delay_s):

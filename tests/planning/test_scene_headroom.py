@@ -45,6 +45,15 @@ def test_link_has_rate_for_doubled_frames_that_joins_cannot_take():
     assert link.join_limit_kbps == DESCRIPTOR.mean_kbps
 
 
+@pytest.mark.parametrize(("delay_ms", "busy_count"), [(5, 1), (150, 2)])
+def test_path_with_less_slack_has_rate_for_more_busy_channels(delay_ms, busy_count):
+    pairs = [(channel, 1) for channel in range(6)]
+    link = create_driver([1], [create_trunk(0, 1, delay_ms=delay_ms)], 6, pairs).settle().links[ORIGIN, 1]
+    descriptors = busy_count * [Descriptor(4000.0, 6400.0, 2400.0)] + (6 - busy_count) * [DESCRIPTOR]
+    load = map(sum, zip(*map(compute_channel_load, descriptors), strict=True))
+    assert link.limit_kbps == pytest.approx(compute_required_kbps(*load, link.queue_delay_ms), abs=2)
+
+
 def test_scene_headroom_yields_to_a_new_pair():
     driver = create_driver([1], [create_trunk(0, 1, capacity_mbps=24)], 2, [(0, 1)])
     assert driver.settle().links[ORIGIN, 1].limit_kbps > 22_000

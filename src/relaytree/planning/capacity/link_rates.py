@@ -56,8 +56,9 @@ COLUMN_COUNT = 2 * CLASS_COUNT + 6
 _REQUIRED, _ADMITTED, _SHORTER_QUEUE, _RESERVED, _SENDER, _HOP = range(2 * CLASS_COUNT, COLUMN_COUNT)
 _MAX_RATE_KBPS = 2.0**31 - 1
 
-# A busy scene precedes its descriptor, so a link's scene headroom lets this many channels double their variability.
-_BUSY_CHANNEL_COUNT, _BUSY_FACTOR = 2, 2.0
+# A busy scene precedes its descriptor, so a link's scene headroom lets some channels double their variability. A longer
+# queue delay means that its paths have more slack for a rare wait, so their number falls between these two delays.
+_BUSY_CHANNEL_COUNTS, _BUSY_QUEUE_DELAYS_MS, _BUSY_FACTOR = (2.0, 1.0), (110.0, 140.0), 2.0
 _BUSY_DEVIATION_S = 4.0  # A burst grows by at most this long at one deviation.
 # Routing provides the capacity for floors that add up to this multiple of a link's mean rate, which covers aligned
 # keyframes. A higher floor is for the rare peaks of copies.
@@ -99,7 +100,9 @@ def _compute_scene_limit_kbps(link: Record) -> float:
         return aligned_kbps
     burst_kbit = BURST_UNIT_KBIT * math.sqrt(math.sqrt(max(link.burst_power, 1.0)))
     factor = min(1 + _BUSY_DEVIATION_S * math.sqrt(link.variance) / burst_kbit, _BUSY_FACTOR)
-    busy_share = _BUSY_CHANNEL_COUNT / max(link.branch_count, _BUSY_CHANNEL_COUNT)
+    (max_count, min_count), (short_ms, long_ms) = _BUSY_CHANNEL_COUNTS, _BUSY_QUEUE_DELAYS_MS
+    slack_share = min(max((link.queue_delay_ms - short_ms) / (long_ms - short_ms), 0.0), 1.0)
+    busy_share = min((max_count - slack_share * (max_count - min_count)) / max(link.branch_count, 1), 1.0)
     burst_power = link.burst_power * (1 + busy_share * (factor**4 - 1))
     variance = link.variance * (1 + busy_share * (factor**2 - 1))
     busy_kbps = np.floor(size_link(link.rate_kbps, burst_power, variance, to_float(link.queue_delay_ms)))
