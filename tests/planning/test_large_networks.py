@@ -112,6 +112,15 @@ def test_large_plan_sizes_its_headroom_in_an_epoch_of_its_own(monkeypatch: pytes
     assert second.link_components_kbps[:, 2].sum() > first.link_components_kbps[:, 2].sum()
 
 
+def test_large_plan_lowers_its_limits_with_the_next_sizing(monkeypatch: pytest.MonkeyPatch) -> None:
+    monkeypatch.setattr(engine, "_EPOCH_SIZING_BUDGET", 0)
+    topology = create_topology([4], [create_trunk(0, 1)], map(create_channel, range(10)))
+    driver = EngineDriver(topology, [(channel, edge) for channel in range(10) for edge in (1, 2, 3)])
+    old_kbps = driver.settle(10).plan.links["reserved_kbps"].sum()
+    driver.set_viewers([(channel, edge) for channel in range(2, 10) for edge in (1, 2, 3)], 0)
+    assert driver.settle(3).plan.links["reserved_kbps"].sum() < 0.9 * old_kbps
+
+
 def create_half_served_network() -> tuple[EngineDriver, list[tuple[int, int]]]:
     """Return a driver whose plan serves every second pair, and the other pairs."""
     scenario = load_scenario("curlew-300")

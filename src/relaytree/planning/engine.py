@@ -67,6 +67,7 @@ _SURGE_STEP_COUNT = 10  # Of a round in a network that sizes its headroom in the
 # Then the limits are renewed too, if the number of pairs has grown by this share since they last were.
 _RENEWAL_GROWTH_FRACTION = 0.25
 _RENEWAL_MOVED_FRACTION = 0.02  # Or if surges have moved this share of them.
+_MIN_RENEWAL_INTERVAL_S = 5.0
 _REPAIR_DURATION_S = 2.0  # After a change of availability, running streams replay what they have missed.
 # An epoch serves the new viewers of this many channels. In a cold start, origins and repairs wait for each epoch.
 _MAX_SERVED_CHANNEL_COUNT = 6000
@@ -120,6 +121,7 @@ class PlanningEngine:
         self._refill_s: float | None = None
         self._repair_end_s: float | None = None
         self._last_sizing_s: float | None = None
+        self._renewal_s = math.inf
         self._renewed_pair_count = self._surge_moved_count = 0
         self._is_headroom_stale = self._has_new_headroom = self._is_renewal_due = False
         self._is_started = self._is_raise_waiting = self._has_unreleased_links = self._has_origin_report = False
@@ -409,11 +411,11 @@ class PlanningEngine:
             self._is_headroom_stale |= self._relief.move_channels(planner.resolver, unserved_count, is_due, now_s)
         planner.reconciler.remove_excess_overlaps()
         self._is_renewal_due |= planner.demand.growth.pop_release(planner.demand.session_duration_s, now_s)
-        is_renewing = self._update_headroom(now_s) and self._is_renewal_due
+        is_renewing = self._update_headroom(now_s) and self._check_renewal(now_s)
         is_renewing &= not self._failover.has_running_switchover()  # Its former tree has only leases.
         if is_renewing:
             self._renewed_pair_count, self._is_renewal_due = planner.demand.pair_count, False
-            self._surge_moved_count = 0
+            self._surge_moved_count, self._renewal_s = 0, now_s
         if planner.evacuation.transfer is not None:
             planner.evacuation.transfer.assign_spare()
             self._is_headroom_stale = True
@@ -696,6 +698,11 @@ class PlanningEngine:
         state = self._planner.network.state
         work = max(state.channels["branch_count"].sum(), state.parents.size / _ROUTES_PER_BRANCH)
         return bool(work <= _EPOCH_SIZING_BUDGET or self.plan.epoch == 0)
+
+    def _check_renewal(self, now_s: float) -> bool:
+        """Return whether an epoch with new headroom lowers limits. A background sizing changes most links anyway."""
+        is_steady = self._repair_end_s is None and not self._can_size_in_epoch()
+        return self._is_renewal_due or (is_steady and now_s >= self._renewal_s + _MIN_RENEWAL_INTERVAL_S)
 
     def _update_headroom(self, now_s: float) -> bool:
         """Size the headroom or start that, if it is due. Returns whether the current epoch has new headroom."""
