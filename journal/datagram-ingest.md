@@ -1,0 +1,40 @@
+# UDP and RTP ingest
+
+An origin has up to 190 channels of 4 Mbit/s, which are 72,000 datagrams a second. The targets were no loss, under 60 ms, and half of the CPU time of
+MediaMTX or ffmpeg. An earlier prototype, with one Python call for each datagram, took 2.6% of a core per channel.
+
+## Design
+
+| decision | alternative | reason |
+| --- | --- | --- |
+| One compiled call reads all sockets on a timer, with `recvmmsg`. | Wake for each datagram, or ask epoll. | With paced senders, every socket is ready at every poll. |
+| A chunk ends before a picture's start or its PAT, after a pause, or after 40 ms. | Pass on each poll's bytes. | The segment timer would make 100 frames a second of 25 pictures, on every node of the tree. Now there are 26. |
+| A socket filter admits `source`, and then only the sender's port. | Compare addresses after the read. | A flood would fill the buffer. `connect` also filters, but fixes the local address of a wildcard socket. |
+| Continuity counters give plain UDP its order. | Repair only RTP. | A datagram that continues the counters passes at once, so a clean stream is never changed. |
+
+The filter's drops and those of a full buffer share one kernel counter. So neither counts as an error; an overflow also shows as a gap.
+
+Plain UDP has limits. A datagram can pass a late one with which it shares no PID, which no decoder notices. A gap of exactly 16 packets of each PID is invisible.
+
+## Results
+
+`python -m benchmarks.headend`, on a quiet AMD EPYC with 32 vCPUs. Origin and peers alternated three times, with four loads at once on separate CPUs.
+Percent of a core per channel:
+
+| server | UDP, 190 channels | RTP, 190 | SRT, 40 |
+| --- | --- | --- | --- |
+| origin, polls of 10 ms, no forwarding | 0.31, 0.28, 0.31 | 0.30, 0.26, 0.31 | 2.34, 2.02, 2.37 |
+| the same, forwarding every channel | 0.33, 0.31, failed | | |
+| MediaMTX 1.17.1 | 1.00, 0.97, 0.88 | | 2.25, 2.12, 1.89 |
+| ffmpeg 5.1 with `-f data`, to /dev/null | no result: it binds every address, and met the other load's ports | | 2.52, 2.35, 1.95 |
+
+No run that finished lost a datagram. On the busy machine, in single runs, ffmpeg took 0.71 for 40 UDP channels, MediaMTX 0.96, and the origin 0.37 for 190.
+That was before the segmenter's steady path. A quarter of the origin's time is the read, and most of the rest is each picture's way through Python.
+
+| wait at the origin with polls of 10 ms; median, p99 and maximum in ms | run 1 | run 2 |
+| --- | --- | --- |
+| a frame's last byte | 14, 34, 58 | 9, 16, 23 |
+| its first byte, which includes the picture's own 40 ms | 53, 74, 98 | 48, 55, 62 |
+
+The third run ended viewers with `capacity`: the link to the edge measured 476 of 762 Mbit/s. The senders, the edge and the viewer shared eight CPUs, so the cause is open.
+A poll of 10 ms also gives a link a burst as large as its unsent limit. So polls now take 5 ms, and the senders have CPUs of their own.
