@@ -82,6 +82,8 @@ One `fan-out` run above had a p99 of 1.1 s and one `gateway` run 0.3 s, for no k
 
 ## Distance to the roofline
 
+[A later pass](compiled-link-state.md) took these steps or rejected them, and measured on a quiet machine.
+
 The C relay, which copies, reached 16.4 to 19.5 Gbit/s per core on `edge`, and at 5a5796e's runs 20.8 on `gateway` and 22.4 on `fan-out`. So the node has about
 three quarters of it on the first two, and exceeds it on the third by splicing. `perf` on `edge` gave the kernel 66%, the interpreter 27% and the compiled code 4%.
 With TLS, libcrypto and the kernel were 68 to 70% of `gateway`.

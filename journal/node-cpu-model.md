@@ -40,3 +40,18 @@ Batching in the viewer workers is not reserved, because it takes only the delay 
 
 TLS no longer has a limit of its own. It is one more cost of the same thread, so an idle relay prefers up to 14.7 Gbit/s with TLS instead of 10.
 Like the link workers' limit, that assumes further CPUs: one core alone encrypts and sends about 10 Gbit/s.
+
+## On a quiet machine
+
+The costs were fitted again after [link state was compiled](compiled-link-state.md), to one or two runs of each profile.
+
+| cost | before | after | evidence, in cores |
+| --- | --- | --- | --- |
+| a Gbit/s of output | 0.04 | 0.027 | With 7 µs per received frame, this gives 0.19, 0.32, 0.37 and 0.84 for `fan-out`, `edge`, `gateway` and `line-rate`. They took 0.20, 0.32, 0.39 and 0.81. |
+| a received frame, with its viewers | 18 µs | 14 µs | The event loop of `gateway-viewers` took 0.47. |
+| a Gbit/s of TLS | 0.035 | 0.02 | It took 0.64 with TLS. |
+| a published frame | 100 µs | 85 µs | MPEG-TS ingest takes 74 to 89 µs, and 105 with TLS. |
+| delay per core | 7 ms | 9 ms | The tick grows with the load. The model gives 10, 13, 14, 13 and 23 ms for `fan-out`, `edge`, `gateway`, `gateway-viewers` and `line-rate` with TLS. Their p99 were 9.4, 11.2, 12.9, 13.1 and 17.8. |
+| preferred load | 1.1 | 0.8 | Reservations exceed the sent rate by about a third, so this is the target of 0.6 for the busiest thread. |
+
+An idle relay now prefers up to 17 Gbit/s with TLS instead of 14.7. I did not measure the bill: the delay of curlew's busiest relay falls by under 1 ms.

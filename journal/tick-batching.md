@@ -55,3 +55,15 @@ That comparison was too coarse. Switching the tick within one run gave 3 and 7% 
 and 4 and 11%. The polls had also become a fifth shorter, which left room under the 10 ms target. A constant 6 ms would still pass it
 during a cold start, when page faults add 1 ms to each poll. So the tick is 6 ms only as far as it and the last poll's work stay within
 8.2 ms, and never below 5 ms. This is a trade: a node that ticks adds up to 1 ms more delay, which the planner's model already covered.
+
+## 8 ms on a loaded node
+
+Once [link state was compiled](compiled-link-state.md), about three quarters of a busy relay's time were system calls, and its work per tick had fallen to 2 ms. The 10 ms
+target was never a promise, and the planner allowed such a relay 13 to 15 ms. So work above 22% of a tick now extends the next one, up to 8 ms, and the rule of 8.2 ms is deleted.
+
+| two runs each | 5 to 6 ms: % of a core | p99, ms | 8 ms: % of a core | p99, ms |
+| --- | --- | --- | --- | --- |
+| `gateway` | 41.7, 42.1 | 8.9, 9.1 | 39.7, 34.7 | 12.8, 12.7 |
+| `edge` | 35.8, 30.6 | | 33.5, 31.2 | 11.0, 11.2 after 30 s |
+
+The extension also applies while a frame waits for tokens, because a real relay nearly always has such a link. I did not try a longer tick, which would exceed the planned delay.
