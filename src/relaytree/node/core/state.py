@@ -40,6 +40,7 @@ from relaytree.node.core.links.shaper import Clock, Connection, Shaper
 from relaytree.node.core.wire import (
     MAX_VIEWER_COUNT,
     AdmissionState,
+    BatchingHeartbeat,
     ChildMessage,
     Grant,
     Heartbeat,
@@ -703,14 +704,16 @@ class NodeState:
         wait_ms = int(1000 * min(link.shaper.compute_token_wait_s(now_s), CHILD_TIMEOUT_S))
         # Every path to a channel starts at its origin, so leaving a slow origin gains nothing.
         is_slow = self.overload.is_slow(now_s) and self.plan.directory.nodes[self.plan.index].role == "edge"
-        extra_interval_s = 0.0
+        message_type = Heartbeat
         if link.heartbeats.is_sparse and not (is_slow or link.shaper.has_backlog):
-            extra_interval_s = SPARSE_PING_DELAY_S * self.is_batching  # The answers to pings then measure its delay.
-            link.shaper.heartbeat_time_s = now_s + PING_INTERVAL_S + extra_interval_s
+            link.shaper.heartbeat_time_s = now_s + PING_INTERVAL_S  # The answers to pings measure its delay.
+            if self.is_batching:
+                message_type = BatchingHeartbeat
+                link.shaper.heartbeat_time_s += SPARSE_PING_DELAY_S
         else:
             link.shaper.heartbeat_time_s = now_s + HEARTBEAT_INTERVAL_S - now_s % HEARTBEAT_INTERVAL_S
         fields = link.heartbeats.is_sparse, int(1000 * now_s), wait_ms, is_slow
-        return encode_message(Heartbeat(*fields, ping_time_ms, int(1000 * extra_interval_s)))
+        return encode_message(message_type(*fields, ping_time_ms))
 
     def create_ping(self, link: IncomingLink) -> bytes:
         now_s, interval_s = self.clock(), KEEPALIVE_INTERVAL_S if link.is_source_slow else PING_INTERVAL_S

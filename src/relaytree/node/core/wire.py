@@ -263,7 +263,10 @@ class Heartbeat(Message, tag=12):
     token_wait_ms: ShortDuration = 0  # The part of its delay that the link's reservation causes.
     is_slow: bool = False  # The sender itself receives or forwards frames late.
     ping_time_ms: SignedTime | None = None  # Set in the answer to a `Ping`.
-    extra_interval_ms: ShortDuration = 0  # The next heartbeat of a sparse link may follow this much later than usual.
+
+
+class BatchingHeartbeat(Heartbeat, tag=31):
+    """On a sparse link of a batching node. The next heartbeat may follow `SPARSE_PING_DELAY_S` later than usual."""
 
 
 class CycleProbe(Message, tag=14):
@@ -282,7 +285,7 @@ ChildMessage: TypeAlias = (
 # These apply only to a granted subscription, in order with its frames.
 StreamMessage: TypeAlias = Keepalive | PacingNotice | PathNotice | ReplayLimit | IngestTimeNotice | ClockNotice
 ChannelMessage: TypeAlias = Ready | Grant | AdmissionNotice | Refuse | StreamMessage
-ParentMessage: TypeAlias = ChannelMessage | Heartbeat
+ParentMessage: TypeAlias = ChannelMessage | Heartbeat | BatchingHeartbeat
 
 _encoder = msgspec.msgpack.Encoder()
 _child_decoder: msgspec.msgpack.Decoder[ChildMessage] = msgspec.msgpack.Decoder(ChildMessage)

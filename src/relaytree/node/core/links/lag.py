@@ -6,12 +6,13 @@ from collections import deque
 from itertools import pairwise
 
 from relaytree.model.sizing import KBIT_PER_BYTE
-from relaytree.node.core.wire import Heartbeat
+from relaytree.node.core.wire import BatchingHeartbeat, Heartbeat
 from relaytree.node.timing import (
     HEARTBEAT_INTERVAL_S,
     MAX_ADMISSION_LAG_S,
     MAX_LAG_S,
     PING_INTERVAL_S,
+    SPARSE_PING_DELAY_S,
     SUSPICION_TIMEOUT_S,
 )
 
@@ -74,7 +75,7 @@ class LagMeter:
         self._heartbeat_lag_s = min(lag_s, self._heartbeat_lag_s) if is_after_stall else lag_s
         self._heartbeat_size = received_size
         interval_s = PING_INTERVAL_S if heartbeat.is_sparse else HEARTBEAT_INTERVAL_S
-        self._due_time_s = now_s + interval_s + heartbeat.extra_interval_ms / 1000
+        self._due_time_s = now_s + interval_s + SPARSE_PING_DELAY_S * isinstance(heartbeat, BatchingHeartbeat)
 
     def record_jitter(self) -> None:
         """Count the latest lag as normal for the path and the machines."""
