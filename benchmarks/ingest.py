@@ -27,7 +27,7 @@ from relaytree.node.ingest.mpegts import Segment, TransportStreamSegmenter
 
 CPUS = sorted(os.sched_getaffinity(0))
 FORMATS = "frames", "stream.ts"
-WARM_UP_S = 5
+WARM_UP_S = 8  # Before and after the viewers join. The origin's memory grows until its HLS history is full.
 
 
 class Profile(NamedTuple):
@@ -110,7 +110,7 @@ async def measure_origin(harness: Harness, profile: Profile, resource: str, argu
             for index in range(profile.channel_count * profile.is_watched)
         ]
         tasks = [group.create_task(verify_stream(session, url, clip, record_counts)) for url in urls]
-        await asyncio.sleep(WARM_UP_S * profile.is_watched)
+        await asyncio.sleep(WARM_UP_S)
         start_count, start_time_s = await count_published_frames(), time.monotonic()
         record_counts.clear()
         cores = sum(await measure_cpu(origin, arguments.duration))

@@ -50,7 +50,8 @@ class FrameIntervalEstimator:
         self._pauses_s = deque[float](maxlen=_INTERVAL_SAMPLE_COUNT)
         self._burst_duration_s = 0.0  # Since the latest pause.
 
-    def record_interval(self, interval_s: float) -> None:
+    def record_interval(self, interval_s: float) -> bool:
+        """Return whether only a pause can change the estimate."""
         if interval_s > _MIN_PAUSE_S:
             self._pauses_s.append(min(interval_s, PUBLISHER_IDLE_TIMEOUT_S))
             self._burst_duration_s = 0.0
@@ -61,6 +62,7 @@ class FrameIntervalEstimator:
             if self._burst_duration_s > TAKEOVER_TIMEOUT_S:
                 self.interval_s = 0.0
                 self._pauses_s.clear()
+        return self._burst_duration_s > TAKEOVER_TIMEOUT_S
 
 
 class Publisher:
@@ -102,6 +104,7 @@ class ChannelInput:
         self._numbering = SegmentNumbering(data_plane.plan, channel, {} if programs is None else programs)
         self._unmetered_bytes = 0  # Of the latest stamps.
         self._selected: Publisher | None = None
+        self._continuous_publisher: Publisher | None = None  # The same, if it has not paused recently.
         self._descriptor = data_plane.plan.get_descriptor(channel)
         self._declared_interval_s = 1 / data_plane.plan.directory.channels[channel].fps
         self._release_time_s = math.inf
@@ -131,15 +134,8 @@ class ChannelInput:
         """Publish or retain a frame that arrived at the wall-clock time `time_us`. A refusal ends the publisher."""
         if not has_media:
             return self._receive_filler(publisher, payload, now_s, time_us)
-        silence_s = now_s - publisher.frame_time_s if publisher.frame_count else math.inf
-        if publisher.frame_count:
-            publisher.frame_intervals.record_interval(silence_s)
-        if silence_s > _MIN_SILENCE_S and (
-            now_s > self._get_report_deadline_s(publisher) or not self.is_sending(publisher, now_s)
-        ):
-            publisher.flow_start_s = now_s
-        if publisher is not self._selected and self._can_take_over(publisher, now_s):
-            self._selected = publisher
+        if publisher is not self._continuous_publisher or now_s > publisher.frame_time_s + _MIN_PAUSE_S:
+            self._record_interval(publisher, now_s)
         publisher.frame_time_s = now_s
         publisher.frame_count += 1
         publisher.size_bytes += len(payload)
@@ -156,41 +152,25 @@ class ChannelInput:
             if publisher.keyframe_time_s > -math.inf:
                 publisher.keyframe_intervals_s.append(now_s - publisher.keyframe_time_s)
             publisher.keyframe_time_s = now_s
-        frames = [(payload, flags, now_s, time_us, decoding_time_s)]
+        frame = payload, flags, now_s, time_us, decoding_time_s
         if not is_published:
             publisher.is_standing_by = True
-            publisher.retain_frame(frames[0], now_s)
+            publisher.retain_frame(frame, now_s)
             if publisher is self._selected:
                 self._was_origin_inactive = True
                 self._numbering.interrupt()
             return None
-        if publisher.is_standing_by:
-            publisher.retain_frame(frames[0], now_s)
-            frames = self._select_first_frames(publisher, frames[0], now_s)
-            publisher.is_standing_by, publisher.retained_frames = not frames, []
-            if len(frames) > 1:
-                publisher.source.takeover_time_s = now_s
-        for frame_payload, frame_flags, arrival_time_s, origin_time_us, timestamp_s in frames:
-            if timestamp_s is not None and (
-                stamp := self._numbering.stamp_picture(
-                    publisher,
-                    frame_payload,
-                    frame_flags != 0,
-                    timestamp_s,
-                    origin_time_us,
-                    publisher.size_bytes - len(payload),
-                )
-            ):
-                frame_payload, frame_flags = frame_payload + stamp, frame_flags | STAMPED_FLAG
-                self._unmetered_bytes += len(stamp)
-            source = publisher.source
-            source.arrival_time_s = arrival_time_s
-            result = self._data_plane.publish_frame(self._channel, frame_payload, frame_flags, origin_time_us, source)
-            if isinstance(result, Refusal):
-                return result
-            self._was_origin_inactive = False
-            publisher.source.stall_time_s = now_s + self._get_frame_interval_s(publisher) + MIN_STALL_DURATION_S
-        return None
+        preceding_bytes = publisher.size_bytes - len(payload)
+        if not publisher.is_standing_by:
+            return self._publish_frame(publisher, frame, preceding_bytes, now_s)
+        publisher.retain_frame(frame, now_s)
+        frames = self._select_first_frames(publisher, frame, now_s)
+        publisher.is_standing_by, publisher.retained_frames = not frames, []
+        if len(frames) > 1:
+            publisher.source.takeover_time_s = now_s
+        return next(
+            filter(None, (self._publish_frame(publisher, frame, preceding_bytes, now_s) for frame in frames)), None
+        )
 
     def schedule_switchover(self, lead_s: float, now_s: float) -> bool:
         """Return whether the predecessor should stop now, which is `lead_s` before this origin can send a frame."""
@@ -239,6 +219,37 @@ class ChannelInput:
         else:
             self._descriptor, self.deadline_s = compute_declared_descriptor(definition), math.inf
         self._data_plane.report_input(self._channel, self._descriptor, self._is_flowing)
+
+    def _record_interval(self, publisher: Publisher, now_s: float) -> None:
+        """This has no effect for `_continuous_publisher`, unless it has paused."""
+        silence_s = now_s - publisher.frame_time_s if publisher.frame_count else math.inf
+        is_continuous = publisher.frame_count > 0 and publisher.frame_intervals.record_interval(silence_s)
+        if silence_s > _MIN_SILENCE_S and (
+            now_s > self._get_report_deadline_s(publisher) or not self.is_sending(publisher, now_s)
+        ):
+            publisher.flow_start_s = now_s
+        if publisher is not self._selected and self._can_take_over(publisher, now_s):
+            self._selected = publisher
+        if publisher is self._selected:
+            self._continuous_publisher = publisher if is_continuous else None
+
+    def _publish_frame(self, publisher: Publisher, frame: Frame, preceding_bytes: int, now_s: float) -> Refusal | None:
+        source = publisher.source
+        payload, flags, source.arrival_time_s, time_us, timestamp_s = frame
+        if timestamp_s is not None and (
+            stamp := self._numbering.stamp_picture(
+                publisher, payload, flags != 0, timestamp_s, time_us, preceding_bytes
+            )
+        ):
+            payload, flags = payload + stamp, flags | STAMPED_FLAG
+            self._unmetered_bytes += len(stamp)
+        if isinstance(
+            result := self._data_plane.publish_frame(self._channel, payload, flags, time_us, source), Refusal
+        ):
+            return result
+        self._was_origin_inactive = False
+        source.stall_time_s = now_s + self._get_frame_interval_s(publisher) + MIN_STALL_DURATION_S
+        return None
 
     def _receive_filler(self, publisher: Publisher, payload: bytes, now_s: float, time_us: int) -> Refusal | None:
         """A multiplexer continues without its input. So such a frame is carried, but its publisher counts as silent."""

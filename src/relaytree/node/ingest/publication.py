@@ -33,14 +33,14 @@ _Frame = TypeVar("_Frame")
 class Publication(Publisher):
     """One publisher's request."""
 
-    __slots__ = ("_input", "_record_bucket", "error", "first_frame_callback", "timeout")
+    __slots__ = ("_input", "_record_bucket", "_uncounted_count", "error", "first_frame_callback", "timeout")
 
     def __init__(self, channel_input: ChannelInput, role: Role, meter: StreamMeter, is_transport_stream: bool) -> None:
         super().__init__(role, meter, is_transport_stream, time.monotonic())
         self.error: HttpError | None = None
         self.timeout = asyncio.timeout(None)  # Expires when the publication is aborted.
         self.first_frame_callback: Callable[[], None] | None = None
-        self._input = channel_input
+        self._input, self._uncounted_count = channel_input, 0
         self._record_bucket = TokenBucket(self.frame_time_s, MAX_RECORD_BURST_COUNT)
         self._record_bucket.rate = MAX_RECORDS_PER_S
 
@@ -52,7 +52,11 @@ class Publication(Publisher):
             self._input.discard_waiting_frames(self)
 
     def count_records(self, record_count: int) -> None:
-        self._record_bucket.consume_tokens(time.monotonic(), record_count)
+        self._uncounted_count += record_count
+        if self._uncounted_count < _FRAME_BATCH_COUNT:
+            return
+        self._record_bucket.consume_tokens(time.monotonic(), self._uncounted_count)
+        self._uncounted_count = 0
         if self._record_bucket.tokens < 0:
             self._input.discard_waiting_frames(self)
             limit = f"{MAX_RECORDS_PER_S} frames per second after a burst of {MAX_RECORD_BURST_COUNT}"

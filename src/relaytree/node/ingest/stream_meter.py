@@ -10,9 +10,6 @@ from relaytree.model.topology import Channel
 from relaytree.node.ingest import stream_time
 from relaytree.node.ingest.mpegts import NULL_PACKET, Segment
 
-# A multiplex has a backlog once a PCR is this much later than the previous one, or than the earliest one. Smaller
-# differences are the bursts of its multiplexer, which require a reservation.
-_MIN_CLOCK_STALL_S, _MIN_CLOCK_LAG_S = 0.3, 1.0
 # A stream that is padded to a constant rate above its declaration is measured anew, as if it had declared that rate.
 # One that exceeds it this many times has a variable rate after all.
 _MAX_RESTART_COUNT = 3
@@ -35,26 +32,13 @@ class InitialDescriptors:
         return declared if planned == self._outdated.get(index) else planned
 
 
-class _BacklogEstimator:
-    """`backlog_s` is how far a stall has put the arrivals of a multiplex behind its PCR."""
-
-    def __init__(self) -> None:
-        self.backlog_s = self._lag_s = 0.0
-        self._reference_s = self._arrival_time_s = math.inf
-
-    def record_reference(self, reference_s: float, now_s: float) -> None:
-        if reference_s > self._reference_s:
-            delay_s = now_s - self._arrival_time_s - (reference_s - self._reference_s)
-            self._lag_s = max(self._lag_s + delay_s, 0.0)
-            if self._lag_s > _MIN_CLOCK_LAG_S:
-                self.backlog_s = self._lag_s
-            elif self.backlog_s or delay_s > _MIN_CLOCK_STALL_S:
-                self.backlog_s = max(self.backlog_s + delay_s, 0.0)
-        self._reference_s, self._arrival_time_s = reference_s, now_s
-
-
 class StreamMeter:
     """`descriptor` is the one that the stream requires; it starts as the plan's."""
+
+    __slots__ = (
+        "_address", "_channel", "_clock_reference_s", "_decoding_time_s", "_is_audio", "_restart_count", "_states",
+        "descriptor", "is_padded",
+    )  # fmt: skip
 
     def __init__(self, channel: Channel, descriptor: Descriptor) -> None:
         self.descriptor = descriptor
@@ -62,19 +46,17 @@ class StreamMeter:
         self._channel, self._restart_count = channel, 0
         self._states = stream_time.create_states(channel)
         self._states["meter"] = meter.create_meter(channel, descriptor)
-        self._state_bytes = self._states.view("u1")
-        self._backlog = _BacklogEstimator()
-        self._decoding_time_s = math.nan  # Of the next frame.
+        self._address: int = self._states.ctypes.data
+        self._decoding_time_s = self._clock_reference_s = math.nan  # Of the next frame.
 
     def announce_segment(self, segment: Segment, now_s: float) -> None:
         """The next frame is `segment`."""
         self._is_audio = segment.is_audio
         self._decoding_time_s = math.nan if segment.decoding_time_s is None else segment.decoding_time_s
-        if segment.clock_reference_s is not None:
-            self._backlog.record_reference(segment.clock_reference_s, now_s)
+        self._clock_reference_s = math.nan if segment.clock_reference_s is None else segment.clock_reference_s
         # A multiplexer pads until the next picture is due, so the padding is at the end of a segment.
         if not self.is_padded and segment.payload.startswith(_NULL_PACKET_PREFIX, _LAST_PACKET_OFFSET):
-            self.record_padding(now_s - self._backlog.backlog_s)
+            self.record_padding(now_s - self._states["backlog_s"].item())
 
     def record_padding(self, now_s: float) -> None:
         """The stream has MPEG-TS null packets, so its rate is constant however its pictures vary."""
@@ -84,14 +66,14 @@ class StreamMeter:
     def record_frame(self, payload_size_bytes: int, is_keyframe: bool, is_picture_start: bool, now_s: float) -> None:
         """Measure a frame once its picture is complete."""
         flags = stream_time.record_frame(
-            self._state_bytes,
+            self._address,
             payload_size_bytes,
             is_keyframe,
             is_picture_start,
             self._is_audio,
             self._decoding_time_s,
+            self._clock_reference_s,
             now_s,
-            self._backlog.backlog_s,
         )
         if not flags:
             return

@@ -11,6 +11,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from relaytree.jit.kernels import compile_function, compile_kernel
+from relaytree.jit.memory import view_memory
 from relaytree.model import meter
 from relaytree.model.meter import DEVIATION_KBPS, HAS_EXCEEDED_DECLARATION, MEAN_KBPS, RATE_WINDOW_S
 from relaytree.model.sizing import FRAME_OVERHEAD_BYTES, KBIT_PER_BYTE, RATE_MARGIN, compute_declared_descriptor
@@ -30,6 +31,9 @@ _MIN_PACED_SHARE = 1 / 3
 _PACED_SHARE_DECAY = 0.99
 _MAX_PACED_JITTER_S = 0.2
 _MAX_PICTURE_FRAME_COUNT = 50
+# A multiplex has a backlog once a PCR is this much later than the previous one, or than the earliest one. Smaller
+# differences are the bursts of its multiplexer, which require a reservation.
+_MIN_CLOCK_STALL_S, _MIN_CLOCK_LAG_S = 0.3, 1.0
 
 # The flags that `record_frame` returns.
 HAS_PUBLISHED, HAS_EXCEEDED, HAS_PADDED_RATE = 1, 2, 4
@@ -51,6 +55,10 @@ _STATE_DTYPE = np.dtype(
         ("padded_start_s", "f8"),  # Infinite unless the stream is padded.
         ("padded_kbit", "f8"),  # Since then.
         ("paced_time_s", "f8"),  # Of the last frame in `padded_kbit`.
+        ("backlog_s", "f8"),  # How far a stall has put the arrivals of a multiplex behind its PCR.
+        ("clock_lag_s", "f8"),
+        ("clock_reference_s", "f8"),  # The latest PCR, and its arrival.
+        ("reference_time_s", "f8"),
         # The current picture.
         ("decoding_time_s", "f8"),
         ("timestamp_interval_s", "f8"),  # Since the previous picture.
@@ -74,7 +82,7 @@ def create_states(channel: Channel) -> NDArray[np.void]:
     states["mean_picture_kbit"] = RATE_MARGIN * compute_declared_descriptor(channel).mean_kbps / channel.fps
     states["lag_s"] = _MAX_INITIAL_JITTER_S
     states["excess_lag_end_s"] = states["catch_up_end_s"] = -math.inf
-    states["keyframe_age_s"] = states["padded_start_s"] = math.inf
+    states["keyframe_age_s"] = states["padded_start_s"] = states["clock_reference_s"] = math.inf
     states["arrival_time_s"] = states["decoding_time_s"] = states["timestamp_interval_s"] = math.nan
     return states
 
@@ -156,19 +164,33 @@ def _measure_picture(state: Any) -> int:
     return flags | HAS_PUBLISHED * is_published | HAS_EXCEEDED * int(state.meter[HAS_EXCEEDED_DECLARATION])
 
 
-@compile_kernel("int64(uint8[::1], int64, boolean, boolean, boolean, float64, float64, float64)")
+@compile_function
+def _record_clock_reference(state: Any, reference_s: float, now_s: float) -> None:
+    if reference_s > state.clock_reference_s:
+        delay_s = now_s - state.reference_time_s - (reference_s - state.clock_reference_s)
+        state.clock_lag_s = max(state.clock_lag_s + delay_s, 0.0)
+        if state.clock_lag_s > _MIN_CLOCK_LAG_S:
+            state.backlog_s = state.clock_lag_s
+        elif state.backlog_s or delay_s > _MIN_CLOCK_STALL_S:
+            state.backlog_s = max(state.backlog_s + delay_s, 0.0)
+    state.clock_reference_s, state.reference_time_s = reference_s, now_s
+
+
+@compile_kernel("int64(int64, int64, boolean, boolean, boolean, float64, float64, float64)")
 def record_frame(
-    state_bytes: NDArray[np.uint8],
+    address: int,
     payload_size_bytes: int,
     is_keyframe: bool,
     is_picture_start: bool,
     is_audio: bool,
     decoding_time_s: float,
+    clock_reference_s: float,
     now_s: float,
-    backlog_s: float,
 ) -> int:
     """Add a frame. If it begins a picture, measure the previous one."""
-    state: Any = state_bytes.view(_STATE_DTYPE)[0]
+    state = view_memory(address, 1, _STATE_DTYPE)[0]
+    if not math.isnan(clock_reference_s):
+        _record_clock_reference(state, clock_reference_s, now_s)
     flags = 0
     if is_picture_start or state.frame_count == _MAX_PICTURE_FRAME_COUNT:
         if state.frame_count:
@@ -180,6 +202,6 @@ def record_frame(
     if not state.frame_count:
         state.first_arrival_time_s = now_s
     state.frames[state.frame_count, 0] = (payload_size_bytes + FRAME_OVERHEAD_BYTES) * KBIT_PER_BYTE
-    state.frames[state.frame_count, 1] = now_s - backlog_s
+    state.frames[state.frame_count, 1] = now_s - state.backlog_s
     state.frame_count += 1
     return flags

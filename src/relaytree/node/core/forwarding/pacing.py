@@ -87,8 +87,8 @@ _ENVELOPE = np.dtype(_Envelope)
 _refill_tokens = compile_function(TokenBucket.refill_tokens)
 
 
-@compile_kernel("boolean(int64, int64, float64, int64)")
-def _admit_frame(address: int, size: int, now_s: float, waiting_count: int) -> bool:
+@compile_function
+def _charge_frame(address: int, size: int, now_s: float, waiting_count: int) -> bool:
     envelope = view_memory(address, 1, _ENVELOPE)[0]
     bucket, pictures = envelope.bucket, envelope.picture_bucket
     credit_bytes = min(size, envelope.credit_bytes) if now_s < envelope.credit_end_s else 0.0
@@ -104,6 +104,20 @@ def _admit_frame(address: int, size: int, now_s: float, waiting_count: int) -> b
     return True
 
 
+_admit_frame = compile_kernel("boolean(int64, int64, float64, int64)")(_charge_frame)
+
+
+@compile_function
+def try_admit_frame(address: int, size: int, now_s: float) -> bool:
+    """Like `FramePacer.admit_frame` without waiting frames, but a frame that does not conform changes nothing."""
+    envelope = view_memory(address, 1, _ENVELOPE)[0]
+    tokens = _refill_tokens(envelope.bucket, now_s), _refill_tokens(envelope.picture_bucket, now_s)
+    is_admitted = _charge_frame(address, size, now_s, 0)
+    if not is_admitted:
+        envelope.bucket.tokens, envelope.picture_bucket.tokens = tokens
+    return is_admitted
+
+
 class FramePacer:
     def __init__(self, now_s: float) -> None:
         self.frames: deque[WaitingFrame] = deque()
@@ -111,7 +125,7 @@ class FramePacer:
         self._unsent_size = 0
         self._descriptor = Descriptor(0.0, 0.0, 0.0)
         self._envelope = _Envelope()
-        self._envelope_address, self._bucket = self._envelope.address, self._envelope.bucket
+        self.envelope_address, self._bucket = self._envelope.address, self._envelope.bucket
         TokenBucket.__init__(self._bucket, now_s)
         TokenBucket.__init__(self._envelope.picture_bucket, now_s, math.inf)
         self._envelope_rate = self._envelope_bytes = 0.0
@@ -141,7 +155,7 @@ class FramePacer:
 
     def admit_frame(self, size: int, now_s: float) -> bool:
         """Return whether a new frame of `size` bytes may leave at once, and charge it if so."""
-        return _admit_frame(self._envelope_address, size, now_s, len(self.frames))
+        return _admit_frame(self.envelope_address, size, now_s, len(self.frames))
 
     def add_frame(self, frame: WaitingFrame) -> None:
         self.frames.append(frame)

@@ -1,6 +1,7 @@
 """The origin's side of a channel: sequence numbers, watermarks, keepalives and policing."""
 
 import math
+from array import array
 from collections.abc import Set
 from dataclasses import dataclass, field
 
@@ -9,7 +10,7 @@ import msgspec
 from relaytree.model.meter import PrecautionaryDescriptor
 from relaytree.model.node_plan import NodeUpdate, StaleIndexes
 from relaytree.model.origin_assignment import EPOCH_SHIFT
-from relaytree.model.records import KEYFRAME_FLAG
+from relaytree.model.records import KEYFRAME_FLAG, MAX_FRAME_SIZE_BYTES
 from relaytree.model.refusal import Refusal
 from relaytree.model.reports import NodeReport
 from relaytree.model.sizing import REPLAY_DURATION_S, Descriptor, compute_declared_descriptor
@@ -17,6 +18,7 @@ from relaytree.model.token_bucket import TokenBucket
 from relaytree.node.core.buffers.fragments import PartialFrame
 from relaytree.node.core.buffers.paced_queue import PacingState
 from relaytree.node.core.buffers.segment_history import SegmentHistory
+from relaytree.node.core.buffers.steady_kernel import END, OFFSET, ReceiveState
 from relaytree.node.core.forwarding import clock_notices, frames, paced_subscriptions, replays, spare_rates
 from relaytree.node.core.forwarding.pacing import (
     PEAK_RATE_FACTOR,
@@ -25,10 +27,12 @@ from relaytree.node.core.forwarding.pacing import (
     update_request_kbps,
 )
 from relaytree.node.core.forwarding.stale_frames import MAX_LIVE_LATENESS_S, MIN_SILENCE_S
+from relaytree.node.core.origin.steady_kernel import StreamState, admit_steady_frame, record_arrival
 from relaytree.node.core.state import Channel, NodeState
 from relaytree.node.core.wire import (
     EXCESS_WATERMARK,
     FRAME_HEADER_SIZE,
+    FRAME_ROUTING_HEADER,
     MAX_FRAME_MESSAGE_SIZE,
     KeepaliveKind,
     MessageKind,
@@ -45,7 +49,6 @@ PUBLISHER_JITTER_S = 0.1
 BACKDATING_DURATION_S = 0.25
 # Edges count their timeouts from origin times, so the error of a shorter stall must fit the timeouts' slack.
 MIN_BACKDATED_STALL_S = 0.15
-INTERVAL_SMOOTHING_FACTOR = 0.05
 PEAK_BURST_BYTES = 4 * MAX_FRAME_MESSAGE_SIZE
 # A failover is overdue this long after the last frame. The rest of the bound is for the path to the viewers.
 FAILOVER_TIMEOUT_S = 0.8 * RECOVERY_BOUND_S
@@ -59,14 +62,14 @@ FIRST_CHILD_TIMEOUT_S = RECOVERY_BOUND_S / 4
 STALL_REQUEST_LEAD_S = KEEPALIVE_INTERVAL_S
 
 
-@dataclass(slots=True)
-class _Stream:
+@dataclass(slots=True, eq=False)
+class _Stream(StreamState):
     """A two-rate marker as in RFC 2698: a frame is live, waits or is refused."""
 
     channel: Channel
     pacer: FramePacer
-    peak_bucket: TokenBucket
-    keepalive_time_s: float = 0.0
+    slot: int = 0
+    state_address: int = 0
     poll_time_s: float = 0.0  # Of the next keepalive of a catch-up.
     source: FrameSource = field(default_factory=FrameSource)  # Of the latest frame.
     stall_request_kbps: int = 0  # Above the mean rate, for the backlog that a stalled publisher is about to send.
@@ -74,14 +77,13 @@ class _Stream:
     is_end_pending: bool = False  # The publisher has left, and its last frames wait.
     release_time_s: float = -math.inf  # When the latest frame that waited was numbered.
     timely_time_s: float = 0.0  # When the oldest waiting frame was last within the delay bound.
-    next_sequence: int = 0  # After the latest frame that this node has encoded.
-    frame_time_s: float = -math.inf  # When the latest frame reached the machine.
-    frame_interval_s: float = 0.0  # A moving average.
-    backdating_end_s: float = 0.0
     stale_end_s: float = 0.0  # Equals `backdating_end_s` after a long stall, until the first frame that is not stale.
     assignment_epoch: int | None = None  # Of the assignment for which the counters are set. None after a stop.
-    first_child_deadline_s: float = -math.inf
-    has_unannounced_limit: bool = False  # The children do not know yet that the latest frames have expired.
+
+    def __post_init__(self) -> None:
+        self.slot, self.state_address = self.channel.buffer.slot, self.address
+        self.frame_time_s = self.first_child_deadline_s = -math.inf
+        self.envelope_address = self.pacer.envelope_address
 
 
 def _is_awaiting_child(stream: _Stream, now_s: float) -> bool:
@@ -97,10 +99,7 @@ def _estimate_socket_wait_s(stream: _Stream, source: FrameSource, now_s: float) 
     if now_s < stream.backdating_end_s:
         stream.frame_time_s = min(now_s, max(stream.frame_time_s + stream.frame_interval_s, source.start_time_s))
         return max(0.0, now_s - stream.frame_time_s - PUBLISHER_JITTER_S / 2)
-    interval_s = now_s - stream.frame_time_s
-    if interval_s < REPLAY_DURATION_S:
-        stream.frame_interval_s += INTERVAL_SMOOTHING_FACTOR * (interval_s - stream.frame_interval_s)
-    stream.frame_time_s = now_s
+    record_arrival(stream, now_s)
     return 0.0
 
 
@@ -138,6 +137,18 @@ def _encode_next_frame(node: NodeState, stream: _Stream, frame: WaitingFrame, wa
     return node.environment.join_frame(header, frame.payload)
 
 
+def _record_frame(channel: Channel, source: FrameSource, sequence: int, message: Buffer, flags: int) -> None:
+    if channel.history is None and flags & STAMPED_FLAG:
+        channel.history = SegmentHistory()
+    if channel.history is not None:
+        channel.history.add_frame(sequence, message)
+    source.record_sequence(sequence)
+
+
+def _reject_own_frame(_link_address: int, message: Buffer, _offset: int, _end: int) -> int:
+    raise AssertionError(f"the hot path has rejected this origin's frame {FRAME_ROUTING_HEADER.unpack_from(message)}")
+
+
 def _send_fragment(node: NodeState, stream: _Stream, frame: WaitingFrame, size: int) -> None:
     """Send the next `size` bytes of the next frame, so that a large one does not block the links' other channels."""
     channel = stream.channel
@@ -162,6 +173,8 @@ class Origin:
         self._streams: dict[int, _Stream] = {}  # Kept without a publisher, so that counters continue.
         self._paced_streams: dict[int, _Stream] = {}  # Those in a catch-up.
         self._long_stall: tuple[float, float] | None = None  # The duration and the end of the latest one.
+        self._own_link = ReceiveState()  # Steady frames take the relays' hot path, as if this node were their parent.
+        self._own_read = array("q", [self._own_link.address, 0, 0])
 
     def is_started(self) -> bool:
         start = self._node.plan.origin_start
@@ -172,8 +185,8 @@ class Origin:
         if channel.index in self._streams:
             return
         now_s = self._node.clock()
-        buckets = FramePacer(now_s), TokenBucket(now_s, PEAK_BURST_BYTES)
-        stream = self._streams[channel.index] = _Stream(channel, *buckets)
+        stream = self._streams[channel.index] = _Stream(channel, FramePacer(now_s))
+        TokenBucket.__init__(stream.peak_bucket, now_s, PEAK_BURST_BYTES)
         stream.frame_interval_s = 1 / self._node.plan.directory.channels[channel.index].fps
         self._set_counters(stream)
         self._apply_envelope(stream)
@@ -262,6 +275,9 @@ class Origin:
         self, index: int, payload: Buffer, flags: int, origin_time_us: int, source: FrameSource | None
     ) -> int | Refusal:
         stream, now_s, size = self._get_stream(index), self._node.clock(), FRAME_HEADER_SIZE + len(payload)
+        is_next = source is stream.source and index not in self._paced_streams
+        if is_next and (sequence := self._publish_steady_frame(index, stream, payload, flags, origin_time_us, now_s)):
+            return sequence
         channel, pacer = stream.channel, stream.pacer
         frame = WaitingFrame(payload, flags, source or stream.source, now_s, origin_time_us)
         if (refusal := self._police_peak_rate(stream, frame.source, size, now_s)) is not None:
@@ -292,6 +308,7 @@ class Origin:
         is_unused = not (channel.children.queues or pacer.frames)
         if not _is_awaiting_child(stream, now_s) and (is_unused or pacer.admit_frame(size, now_s)):
             self._number_frame(stream, frame, is_live=True)
+            self._enter_hot_path(stream)
         else:
             self._node.counters.excess_frame_count += 1
             if not pacer.frames:
@@ -327,6 +344,35 @@ class Origin:
             if not _is_awaiting_child(stream, now_s):
                 delay_s = min(delay_s, pacer.compute_wait_s())
         return delay_s
+
+    def _enter_hot_path(self, stream: _Stream) -> None:
+        node, channel = self._node, stream.channel
+        if not (channel.is_steady or channel.children.waiting_downstreams or channel in node.changed_channels):
+            queues, is_watched = channel.children.queues, channel.viewers.listener is not None
+            self._own_link.source, stream.has_children = node.plan.index, bool(queues)
+            node.channel_table.set_steady_source(stream.slot, node.plan.index, queues, is_watched)
+
+    def _publish_steady_frame(
+        self, index: int, stream: _Stream, payload: Buffer, flags: int, origin_time_us: int, now_s: float
+    ) -> int:
+        """Return the sequence number, or 0 if the frame requires a decision. It reads few of the channel's objects."""
+        node, slot, source = self._node, stream.slot, stream.source
+        table = node.channel_table
+        sequence, watermark = table.last_sequences[slot] + 1, table.watermarks[slot] + 1
+        if (
+            table.steady_sources[slot] != node.plan.index
+            or len(payload) > MAX_FRAME_SIZE_BYTES  # With its stamp.
+            or watermark >> EPOCH_SHIFT > self._get_max_epoch(index)
+            or not admit_steady_frame(stream.state_address, sequence, FRAME_HEADER_SIZE + len(payload), now_s)
+        ):
+            return 0
+        ingest_time_us = round(1e6 * min(now_s, source.arrival_time_s))
+        header = encode_frame_header(index, watermark, flags, sequence, origin_time_us, len(payload), ingest_time_us)
+        message, read = node.environment.join_frame(header, payload), self._own_read
+        read[OFFSET], read[END] = 0, len(message)
+        _record_frame(stream.channel, source, sequence, message, flags)
+        frames.forward_steady_frames(node, message, read, _reject_own_frame)
+        return sequence
 
     def _police_peak_rate(self, stream: _Stream, source: FrameSource, size: int, now_s: float) -> Refusal | None:
         bucket, get_envelope = stream.peak_bucket, self._node.plan.get_envelope
@@ -380,10 +426,7 @@ class Origin:
         sequence, watermark = channel.buffer.last_sequence + 1, channel.watermark if is_live else EXCESS_WATERMARK
         message = _encode_next_frame(self._node, stream, frame, watermark)
         channel.buffer.add_frame(sequence, message, bool(frame.flags & KEYFRAME_FLAG))
-        if channel.history is not None or frame.flags & STAMPED_FLAG:
-            channel.history = channel.history or SegmentHistory()
-            channel.history.add_frame(sequence, message)
-        frame.source.record_sequence(sequence)
+        _record_frame(channel, frame.source, sequence, message, frame.flags)
         if is_live:
             stream.keepalive_time_s = self._node.clock() + KEEPALIVE_INTERVAL_S
             frames.forward_live_frame(channel, sequence, message, frame.partial)
@@ -459,13 +502,14 @@ class Origin:
 
         A later process starts at an epoch above the adopted one, so a counter may leave its range after any epoch.
         """
-        plan = self._node.plan
-        is_switching = channel.index in plan.former_trees
-        max_epoch = plan.get_planned_assignment(channel.index).epoch - 1 if is_switching else plan.epoch or 0
-        if (channel.watermark + 1) >> EPOCH_SHIFT > max_epoch:
+        if (channel.watermark + 1) >> EPOCH_SHIFT > self._get_max_epoch(channel.index):
             return False
         channel.raise_watermark(channel.watermark + 1)
         return True
+
+    def _get_max_epoch(self, index: int) -> int:
+        plan = self._node.plan
+        return plan.get_planned_assignment(index).epoch - 1 if index in plan.former_trees else plan.epoch or 0
 
     def _is_assigned(self, index: int) -> bool:
         assignment = self._node.plan.get_assignment(index)
