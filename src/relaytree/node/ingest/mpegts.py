@@ -10,6 +10,7 @@ the wrong pictures.
 import math
 import time
 from collections.abc import Callable, Iterable
+from itertools import compress
 from typing import Any
 
 import msgspec
@@ -314,7 +315,10 @@ class TransportStreamSegmenter:
 
 def _remove_packets(payload: bytes, is_removed: Callable[[int], bool]) -> bytes:
     """Return `payload` without the packets for whose PID `is_removed` holds."""
-    return b"".join(packet for packet in split_packets(payload) if not is_removed(read_pid(packet)))
+    headers = list(zip(payload[1::PACKET_SIZE], payload[2::PACKET_SIZE], strict=True))
+    is_kept = {header: not is_removed(read_pid(bytes(header), 0)) for header in set(headers)}
+    offsets = compress(range(0, len(payload), PACKET_SIZE), map(is_kept.__getitem__, headers))
+    return b"".join(payload[offset : offset + PACKET_SIZE] for offset in offsets)
 
 
 def _encode_pid_set(pids: Iterable[int]) -> bytes:
