@@ -71,7 +71,7 @@ async def verify_stream(session: aiohttp.ClientSession, url: str, clip: bytes, r
     """Raise an error unless the payloads, from the first keyframe on, continue `clip` in a loop."""
     parser, offset, looped_clip = RecordParser(), None, 2 * clip
     while (response := await session.get(url)).status == 503:
-        print(f"Retrying a viewer after {await response.text()}")
+        response.release()  # A busy origin admits a burst of channels gradually.
         await asyncio.sleep(1)
     async with response:
         response.raise_for_status()

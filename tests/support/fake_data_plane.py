@@ -4,7 +4,7 @@ import asyncio
 import time
 from array import array
 from collections.abc import AsyncIterator
-from contextlib import asynccontextmanager
+from contextlib import asynccontextmanager, nullcontext
 from dataclasses import dataclass
 
 from relaytree.model.confirmation_messages import Confirmation
@@ -206,6 +206,9 @@ class FakeDataPlane:
             source.record_sequence(self.last_sequence)
         self.child.receive_frame(self.last_sequence, create_frame(self.last_sequence, origin_time_us, payload, flags))
         return self.last_sequence
+
+    def batch_frames(self):
+        return nullcontext()
 
     def can_drain_backlog(self, channel: int, size_bytes: int) -> bool:
         return True

@@ -7,6 +7,7 @@ No callback runs inside `watch_channel`, `unwatch_channel` or `request_replay`, 
 import math
 from array import array
 from collections.abc import Callable, Mapping, Sequence
+from contextlib import AbstractContextManager
 from typing import NamedTuple, Protocol
 
 import msgspec
@@ -290,6 +291,9 @@ class DataPlane(Protocol):
         A frame above `plan.get_envelope(channel)` first waits until the links can carry it, so that it delays no other
         channel. Its number is final once `source` has it.
         """
+
+    def batch_frames(self) -> AbstractContextManager[None]:
+        """Make the frames that are published within it cheaper. It must not span an `await`."""
 
     def can_drain_backlog(self, channel: int, size_bytes: int) -> bool:
         """Return False if a burst of `size_bytes` is known to keep some stream late until it ends."""

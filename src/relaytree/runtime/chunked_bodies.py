@@ -23,6 +23,10 @@ class ChunkDecoder:
         The rest begins at the last chunk, an extension, a split size line or an error. With a `max_chunk_count`,
         return None and consume nothing if `data` has more chunks or a rest.
         """
+        if not self._remaining_bytes and (match := _match_size_line(data)) and max_chunk_count:
+            start = match.end()
+            if data[start + int(match[1], 16) :] == _LINE_END:  # The usual read: one whole chunk.
+                return bytes(data[start:-2]), b""
         parts: list[bytes | memoryview] = []
         offset, size, remaining_bytes, rest = 0, len(data), self._remaining_bytes, b""
         while offset < size:

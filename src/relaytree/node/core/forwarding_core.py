@@ -8,6 +8,7 @@ import random
 from array import array
 from collections import deque
 from collections.abc import Callable, Mapping, Set
+from contextlib import AbstractContextManager
 
 from relaytree.model.node_plan import NodePlan, NodeUpdate, StaleIndexes
 from relaytree.model.rate_requests import Purpose
@@ -83,6 +84,7 @@ class ForwardingCore:
         now_s = self.state.clock()
         if now_s > self.state.checks.deadline_s + STALL_THRESHOLD_S and now_s > self._stall_end_s + STALL_THRESHOLD_S:
             stall_s, self._stall_end_s = now_s - max(self.state.checks.deadline_s, self._stall_end_s), now_s
+            self._origin.batch.forward_frames()
             self.links.handle_own_stall(stall_s)
             self._origin.handle_own_stall(stall_s + CHECK_INTERVAL_S)
             self.state.overload.record_stall(stall_s, now_s)
@@ -302,7 +304,11 @@ class ForwardingCore:
         self.state.environment.schedule_processing()
         return self._origin.publish_frame(channel, payload, flags, origin_time_us, source)
 
+    def batch_frames(self) -> AbstractContextManager[None]:
+        return self._origin.batch
+
     def can_drain_backlog(self, channel: int, size_bytes: int) -> bool:
+        self._origin.batch.forward_frames()
         return spare_rates.can_drain_backlog(self.state, self.state.get_or_create_channel(channel), size_bytes)
 
     def discard_waiting_frames(self, channel: int, source: FrameSource) -> None:

@@ -14,6 +14,7 @@ from relaytree.model.token_bucket import TokenBucket
 from relaytree.node.ingest.channel_input import ChannelInput, Publisher, Role
 from relaytree.node.ingest.mpegts import Segment, TransportStreamSegmenter
 from relaytree.node.ingest.stream_meter import StreamMeter
+from relaytree.node.interface import DataPlane
 from relaytree.runtime.http import HttpError
 
 # MPEG-TS packets wait this long for the start of the next picture.
@@ -192,7 +193,8 @@ class TransportStreamBodyParser(BodyParser[Segment]):
 class SegmentTimer:
     """One timer for the open segments of all publishers. Their timeouts are equal, so the deadlines are in order."""
 
-    def __init__(self) -> None:
+    def __init__(self, data_plane: DataPlane) -> None:
+        self._data_plane = data_plane
         self._deadlines: deque[tuple[float, TransportStreamBodyParser]] = deque()
         self._is_set = False
 
@@ -207,10 +209,11 @@ class SegmentTimer:
     def _close_segments(self) -> None:
         deadlines, end_time_s = self._deadlines, time.monotonic() + _TIMER_RESOLUTION_S
         try:
-            while deadlines and deadlines[0][0] <= end_time_s:
-                deadline_s, parser = deadlines.popleft()
-                if parser.deadline_s == deadline_s:
-                    parser.close_segment()
+            with self._data_plane.batch_frames():
+                while deadlines and deadlines[0][0] <= end_time_s:
+                    deadline_s, parser = deadlines.popleft()
+                    if parser.deadline_s == deadline_s:
+                        parser.close_segment()
         finally:
             self._set_timer()
 

@@ -66,7 +66,7 @@ class PublishingService:
         self._initial_descriptors = InitialDescriptors()
         self._table_versions: dict[int, TableVersions] = {}
         self._first_parts: dict[tuple[int, Role], tuple[int, TransportStreamSegmenter]] = {}  # With the body's size.
-        self._partial_uploads, self._segment_timer = PartialUploads(), SegmentTimer()
+        self._partial_uploads, self._segment_timer = PartialUploads(), SegmentTimer(data_plane)
         self._timers: dict[int, asyncio.TimerHandle] = {}
         data_plane.plan.stale_index_callbacks.append(self._discard_channels)
         data_plane.plan.directory_callbacks.append(self._update_idle_inputs)

@@ -1,7 +1,6 @@
 """The origin's side of a channel: sequence numbers, watermarks, keepalives and policing."""
 
 import math
-from array import array
 from collections.abc import Set
 from dataclasses import dataclass, field
 
@@ -18,7 +17,6 @@ from relaytree.model.token_bucket import TokenBucket
 from relaytree.node.core.buffers.fragments import PartialFrame
 from relaytree.node.core.buffers.paced_queue import PacingState
 from relaytree.node.core.buffers.segment_history import SegmentHistory
-from relaytree.node.core.buffers.steady_kernel import END, OFFSET, ReceiveState
 from relaytree.node.core.forwarding import clock_notices, frames, paced_subscriptions, replays, spare_rates
 from relaytree.node.core.forwarding.pacing import (
     PEAK_RATE_FACTOR,
@@ -27,12 +25,12 @@ from relaytree.node.core.forwarding.pacing import (
     update_request_kbps,
 )
 from relaytree.node.core.forwarding.stale_frames import MAX_LIVE_LATENESS_S, MIN_SILENCE_S
+from relaytree.node.core.origin.frame_batch import FrameBatch
 from relaytree.node.core.origin.steady_kernel import StreamState, admit_steady_frame, record_arrival
 from relaytree.node.core.state import Channel, NodeState
 from relaytree.node.core.wire import (
     EXCESS_WATERMARK,
     FRAME_HEADER_SIZE,
-    FRAME_ROUTING_HEADER,
     MAX_FRAME_MESSAGE_SIZE,
     KeepaliveKind,
     MessageKind,
@@ -145,10 +143,6 @@ def _record_frame(channel: Channel, source: FrameSource, sequence: int, message:
     source.record_sequence(sequence)
 
 
-def _reject_own_frame(_link_address: int, message: Buffer, _offset: int, _end: int) -> int:
-    raise AssertionError(f"the hot path has rejected this origin's frame {FRAME_ROUTING_HEADER.unpack_from(message)}")
-
-
 def _send_fragment(node: NodeState, stream: _Stream, frame: WaitingFrame, size: int) -> None:
     """Send the next `size` bytes of the next frame, so that a large one does not block the links' other channels."""
     channel = stream.channel
@@ -173,8 +167,7 @@ class Origin:
         self._streams: dict[int, _Stream] = {}  # Kept without a publisher, so that counters continue.
         self._paced_streams: dict[int, _Stream] = {}  # Those in a catch-up.
         self._long_stall: tuple[float, float] | None = None  # The duration and the end of the latest one.
-        self._own_link = ReceiveState()  # Steady frames take the relays' hot path, as if this node were their parent.
-        self._own_read = array("q", [self._own_link.address, 0, 0])
+        self.batch = FrameBatch(node)
 
     def is_started(self) -> bool:
         start = self._node.plan.origin_start
@@ -263,6 +256,7 @@ class Origin:
             stream.source.stall_time_s += stall_s  # Its frames may wait in the socket.
 
     def set_publisher_state(self, index: int, has_publisher: bool) -> None:
+        self.batch.forward_frames()
         stream = self._get_stream(index)
         channel, waiting_count = stream.channel, len(stream.pacer.frames)
         stream.is_end_pending = waiting_count > 0 and not has_publisher
@@ -278,6 +272,7 @@ class Origin:
         is_next = source is stream.source and index not in self._paced_streams
         if is_next and (sequence := self._publish_steady_frame(index, stream, payload, flags, origin_time_us, now_s)):
             return sequence
+        self.batch.forward_frames()
         channel, pacer = stream.channel, stream.pacer
         frame = WaitingFrame(payload, flags, source or stream.source, now_s, origin_time_us)
         if (refusal := self._police_peak_rate(stream, frame.source, size, now_s)) is not None:
@@ -308,7 +303,8 @@ class Origin:
         is_unused = not (channel.children.queues or pacer.frames)
         if not _is_awaiting_child(stream, now_s) and (is_unused or pacer.admit_frame(size, now_s)):
             self._number_frame(stream, frame, is_live=True)
-            self._enter_hot_path(stream)
+            stream.has_children = not is_unused
+            self.batch.enter_hot_path(channel)
         else:
             self._node.counters.excess_frame_count += 1
             if not pacer.frames:
@@ -345,13 +341,6 @@ class Origin:
                 delay_s = min(delay_s, pacer.compute_wait_s())
         return delay_s
 
-    def _enter_hot_path(self, stream: _Stream) -> None:
-        node, channel = self._node, stream.channel
-        if not (channel.is_steady or channel.children.waiting_downstreams or channel in node.changed_channels):
-            queues, is_watched = channel.children.queues, channel.viewers.listener is not None
-            self._own_link.source, stream.has_children = node.plan.index, bool(queues)
-            node.channel_table.set_steady_source(stream.slot, node.plan.index, queues, is_watched)
-
     def _publish_steady_frame(
         self, index: int, stream: _Stream, payload: Buffer, flags: int, origin_time_us: int, now_s: float
     ) -> int:
@@ -368,10 +357,10 @@ class Origin:
             return 0
         ingest_time_us = round(1e6 * min(now_s, source.arrival_time_s))
         header = encode_frame_header(index, watermark, flags, sequence, origin_time_us, len(payload), ingest_time_us)
-        message, read = node.environment.join_frame(header, payload), self._own_read
-        read[OFFSET], read[END] = 0, len(message)
+        self.batch.messages.append(message := node.environment.join_frame(header, payload))
         _record_frame(stream.channel, source, sequence, message, flags)
-        frames.forward_steady_frames(node, message, read, _reject_own_frame)
+        if not self.batch.is_open:
+            self.batch.forward_frames()
         return sequence
 
     def _police_peak_rate(self, stream: _Stream, source: FrameSource, size: int, now_s: float) -> Refusal | None:
