@@ -30,7 +30,7 @@ I skipped separate gains in Python. Three earlier passes had [taken most of them
 - **Entry points skip numba's dispatch,** which took 1 µs for six arrays and 2.6 µs for six `array.array` objects. The routing kernel has 19 arguments.
 - **Links use the system's libcrypto,** because `cryptography` exports no cipher function. Here OpenSSL 3.0 seals 30 Gbit/s and `AESGCM` 26, with its
   call overhead. On a Xeon with VAES they reached 19 and 39, so such a machine needs OpenSSL 3.1 or later for its full speed. Viewers keep
-  `AESGCM`: the call is 0.9 of a record's 5 µs, which does not repay numba in every worker. So sealing and the key schedule exist twice; both are tested against the standard library.
+  `AESGCM`: the call is 0.9 of a record's 5 µs, which does not repay numba in every worker. So sealing existed twice, until [workers became forks](viewer-hot-path.md#compiled-writes-in-forked-workers).
 
 ## Each change by itself
 

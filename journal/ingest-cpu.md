@@ -38,7 +38,7 @@ transport other than HTTP only has to call `BodyParser.receive_chunk`.
 
 Threads would not take ingest off the forwarding loop, because three quarters of the remaining time are in the interpreter.
 
-## Results
+## Results of those changes
 
 The targets of 65 µs per picture and 0.6 core for the busiest origin were **missed**. The host's load average was 20 to 190, and the same code took 115 to 166 µs.
 
@@ -54,8 +54,42 @@ So the whole origin does not confirm a gain from the arena or from the last chan
 do not fire, so its figures probably understate its cost. It cannot carry `busiest`.
 
 Eight further runs of `busiest`, among them the only ones with TLS and with records, failed. The one whose error I read got a 503 for a viewer's request, which the
-benchmark does not retry. A node above 75% of its CPU time refuses joins, and all 189 viewers join at once, but I did not confirm that cause.
+benchmark does not retry. A node above 75% of its CPU time refuses joins, and all 189 viewers join at once, which later runs confirmed. The benchmark now retries.
 
 A picture still takes 3,900 bytecodes in 116 calls, and no function has over 7% of them. The kernel and libc take a fifth of the time, so the roofline is about 20 µs.
 Reaching 65 needs a steady path like the [feeds'](viewer-hot-path.md): rows in which the segmenter, the input and the origin state which pictures need no
 decision. The alternative is to move HTTP and the segmenter to processes of their own.
+
+## Steady paths in each layer
+
+The profile was still flat. Its largest parts were HTTP (14%), the segmenter (12%), the input with its meter (12%) and the origin (15%).
+
+| change | idea | its own gain |
+| --- | --- | --- |
+| `ChunkDecoder` | Between two chunks aiohttp's parser has no state that matters, so it need not see whole data chunks. Without TLS, a large read also skips the CPU budget. | HTTP fell from about 14% of the profile to 8% |
+| `scan_steady_chunk` | One call checks the packets, counts their errors, and accepts repeated tables, audio and one plain picture. | the segmenter stayed near 12% of a smaller total, although it now also counts errors |
+| the origin's frames through `route_frames`, one call each | fewer objects of each channel | **none**: 18% before and after |
+| the same, one call for each timer | | not measured alone |
+| the arena reuses blocks that the HLS history holds | They had outlasted its idle timeout, so every picture took new pages. | not measured alone |
+| one decision for each PID before the first keyframe | That filter took 13% of the profile while 189 publishers started. | not measured afterwards |
+
+I ran copies without each of the first three changes, five clusters at once. Seven of those nine runs failed with a gap, an ended stream or a frame that the verifier did not find, and so did two of three with all changes.
+The two that finished took 84 µs without the decoder and 89 without the scan, against 71 for the one with everything. I did not find the cause of those failures.
+Each origin faults in about 1 GB of new memory while its viewers join. Runs beside only the two viewer benchmarks all passed.
+
+| `busiest`, three alternating runs on an otherwise idle machine | µs per picture | cores |
+| --- | --- | --- |
+| before; the first run ended a stream, and the other two were late | 115, 111 | 0.87, 0.84 |
+| after; target 65, **missed** | 74, 86, 89 | 0.56, 0.65, 0.68 |
+| after, with TLS, among the five clusters; the third run was late | 105, 106, 118 | 0.80, 0.80, 0.89 |
+
+| tried or considered | result |
+| --- | --- |
+| parse all reads of a tick after the last one | 104 and 113 µs against 126 and 99, in pairs with swapped CPUs: no difference |
+| huge pages for the interpreter's heap | 92 and 116 against 89 and 97 |
+| close a segment at the stuffing that ends a PES packet | Not built. It would save the timer and 10 ms, but on an idle origin most audio would become frames of its own, which every node pays for. |
+| a thread or a process for ingest | Not built. About two thirds of the time is still in the interpreter, so a thread gains nothing, and a process needs the input's state. **Ingest remains on the forwarding loop.** |
+
+I expected cache misses to dominate, and so expected warm code to be nearly free. On this machine the time follows the number of bytecodes instead. The kernel and libc take a quarter of
+the time, so the roofline is still about 20 µs. The remaining steps remove whole layers of calls: reading the publishers' sockets in one compiled call (about 12% of the profile, but only
+without TLS), and one kernel for the input, the meter and the numbering of a picture that begins no part (about 10%).

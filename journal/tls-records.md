@@ -22,7 +22,7 @@ because each connection has its own. The kernel had no TLS module.
 
 ## Choice
 
-pyOpenSSL does the handshake, and `records.py` then seals TLS 1.3 records with `cryptography`'s AEAD, as kernel TLS would. The risk is a
+(The links' kernel has [since replaced](viewer-hot-path.md#compiled-writes-in-forked-workers) `records.py`.) pyOpenSSL does the handshake, and `records.py` then seals TLS 1.3 records with `cryptography`'s AEAD, as kernel TLS would. The risk is a
 repeated nonce, so OpenSSL's output is discarded after the takeover, and a viewer's key is taken over only if it opens the last record
 that OpenSSL sent. TLS 1.2 stays in OpenSSL. The sealer updates its key every 2^23 records. The tests run both directions against the
 standard library.

@@ -54,12 +54,12 @@ I expected separate loops for encryption and writes to keep the interpreter warm
 faster than the system's 3.0. Both reach 4 GB/s here, because OpenSSL uses VAES only with AVX-512.
 
 The compiled writer would save another quarter. But loading numba takes 0.85 s and 120 MiB in each worker, and workers start while the viewers
-of a dead neighbour wait, who must all be served within 2 s. Forking workers from a loaded process would remove that delay. It is the next step.
+of a dead neighbour wait, who must all be served within 2 s. [Forking them](#compiled-writes-in-forked-workers) later removed that delay.
 
 A worker also queued and copied every frame as soon as its batching time was positive, although a time below one frame interval holds nothing.
 Such frames are now written at once, also from shared memory.
 
-## Results
+## Results of the interpreted writer
 
 Two of the three targets were missed. The host's load average was 40 to 190 throughout, so differences under a third say little.
 
@@ -95,6 +95,45 @@ A further run under a profiler ended a stream. The relay process serves the firs
 The first round ran beside a cluster of 1,216 nodes. The edge has 1.8 to 2.0 times nats-server's viewers, against a target of 2.5, and **no measurable gain**
 over the release. Both edges were above their capacity, so they also answered retries. AES and the kernel took half of the release's time, which
 puts the roofline near 2.7 times nats-server at this batching. The target therefore needs the compiled writer.
+
+## Compiled writes in forked workers
+
+| how a worker gets the kernels | result |
+| --- | --- |
+| import them at its start | Not built. It takes over a second, of the 2 s in which a dead neighbour's viewers must be served. |
+| import them later, in a thread | Not built. Each write releases the GIL, and would then wait for the importing thread. |
+| a fork server | Not built. It is one more process for every edge, it needs supervision, and the workers would not be the node's children. |
+| **fork the relay process** | Chosen. The Python sealer and its key schedule are deleted. |
+
+With a heap of about 200 MB, a fork blocks the relay process for 15 ms. Touching 55 MB of objects afterwards took 60 ms instead of 2, for the page faults.
+The arena and the frame store are excluded from the fork. The parent waits until the child has closed the inherited sockets.
+
+The kernel has the schedule too, because with one or two viewers for each channel the cost is per frame, and not per write. A steady stream is a descriptor, a key
+and a cursor. A full socket, a command, a pause or a frame above one segment turns its pending frames back into chunks, so slow viewers and starts keep their rules.
+Nothing is spliced: a viewer confirms no consumption, so a page could never be reused safely, and frames of 16 kB are cheaper as copies.
+
+**The old queue overstated the lag.** It had an entry for every frame, although one round wrote all of them. With 40 viewers and writes of 5 ms, the
+reported lag grew past 1.8 s while no frame took over 250 ms, and the edge ended timely streams. A group is now queued once. The test of that shedding
+depended on the error. It now uses writes of 12 ms, and requires that frames really exceed 400 ms.
+
+Three alternating runs on an otherwise idle machine with 32 vCPUs, on which the three benchmarks of this file and of [ingest](ingest-cpu.md) ran side by side:
+
+| measure | target | before | after |
+| --- | --- | --- | --- |
+| `viewers`, µs per frame | | 27.2, 30.2, 29.3 | 26.4, 27.8, 25.3 |
+| nginx in the same runs | | 30.8, 29.8, 30.5 | 29.2, 33.9, 31.2 |
+| the node's speed over nginx | 1.3, **missed** | 1.13, 0.99, 1.04 | 1.11, 1.22, 1.23 |
+| HTTPS viewers per core | | not repeated | 2,866, 2,409, 2,643 |
+| nats-server in the same runs | | | 1,022, 1,096, 967 |
+| the edge over nats-server | 2.5, met by the median | 1.8 to 2.0 above | 2.80, 2.20, 2.73 |
+
+"After" also has the links' compiled bookkeeping, so the gain on `viewers` is not the writer's alone. The kernel now takes 69% of that profile, which puts the
+roofline at 18 µs, or 1.7 times nginx. The interpreter's 22% are polls and periodic checks. The prototype's 1.65 came from holding frames for 35 ms. An edge
+does that only when it is busy, and I did not add the delay to an edge at 30% of a core.
+
+**`benchmarks.edge full` failed in its one run.** The relay process took 0.93 of a core before the burst, now that it encrypts its links itself. The 2,100 resumes
+saturated it, and the streams ended. The workers were at most 38% busy. The benchmark had not been run since the link workers were removed, so the
+share of the three forks in that burst is unknown. Next: compare it with the commit before the forks, and make a request cheaper.
 
 ## Refused requests
 
