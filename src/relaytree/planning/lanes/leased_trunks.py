@@ -243,6 +243,11 @@ class LeaseSearch:
         if len(self._trunks) == 0:
             return None
         current_cost, late_ms = _evaluate_trunks(problem, self._current)
+        # The model splits no site's traffic among trunks, so it may see an excess that the planner avoids.
+        prepaid_kbps, trunks = self._graph.prepaid_kbps, self._trunks[self._current]
+        is_prepaid = prepaid_kbps[trunks].all() and (self._network.lease_targets_kbps <= prepaid_kbps).all()
+        if is_prepaid and late_ms < _UNREACHABLE_DELAY_MS:
+            return None
         trunks = best_trunks = self._current if late_ms <= _MAX_LATE_MS else np.union1d(self._current, self._fastest)
         move_count = min(_MOVES_PER_CANDIDATE * len(self._trunks), _MAX_SEARCH_WORK / problem.bounds_ms.size)
         step_count = max(math.ceil(move_count * problem.bounds_ms.size / _STEP_WORK), _MIN_STEP_COUNT)
@@ -255,7 +260,7 @@ class LeaseSearch:
             draws = self._rng.random((math.ceil(move_count / step_count), 4))
             trunks, best_trunks = _anneal_trunks(problem, trunks, best_trunks, temperature, late_cost_per_ms, draws)
             yield
-        prepaid_cost = float(self._network.trunks["price"] @ self._graph.prepaid_kbps)
+        prepaid_cost = float(self._network.trunks["price"] @ prepaid_kbps)
         gain = current_cost - _evaluate_trunks(problem, best_trunks)[0]
         if late_ms <= _MAX_LATE_MS and gain <= _MIN_GAIN * (current_cost + prepaid_cost):
             return None
