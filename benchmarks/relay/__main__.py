@@ -82,7 +82,8 @@ def main() -> None:
     parser.add_argument("--probe", action="store_true", help="also time the answers to a peer's probes and to /healthz")
     parser.add_argument("--repeats", type=int, default=3)
     parser.add_argument("--duration", type=int, default=4, help="measured seconds of each run")
-    parser.add_argument("--warm-up", type=int, default=5, help="seconds; frames expire after 3")
+    warm_up_help = "seconds; frames expire after 3, and a node has moved to huge pages after about 45"
+    parser.add_argument("--warm-up", type=int, default=5, help=warm_up_help)
     options = parser.parse_args()
     structlog.configure(wrapper_class=structlog.make_filtering_bound_logger(logging.WARNING))
     resource.setrlimit(resource.RLIMIT_NOFILE, [resource.getrlimit(resource.RLIMIT_NOFILE)[1]] * 2)

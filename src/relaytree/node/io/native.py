@@ -10,9 +10,6 @@ from typing import Any
 import llvmlite.binding  # type: ignore[import-untyped]
 from numba import types
 
-from relaytree.jit.memory import get_array_address as get_array_address
-from relaytree.jit.memory import view_memory as view_memory
-
 _CRYPTO_LIBRARY_NAMES = "libcrypto.so.4", "libcrypto.so.3", "libcrypto.so.1.1"
 _SYMBOL_PREFIX = "relaytree_"
 _int, _word = types.int32, types.intp
