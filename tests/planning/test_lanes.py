@@ -164,6 +164,14 @@ def test_standby_trees_leave_a_hub_that_lacks_the_egress_for_their_spare() -> No
     assert_served_and_protected(EngineDriver(create_video_plan(topology), pairs).settle(0))
 
 
+def test_main_standby_whose_trunk_spare_displaces_its_join_headroom_is_relieved() -> None:
+    topology, pairs = create_workload(edge_egress_mbps=1000)
+    inspector = EngineDriver(create_video_plan(topology), pairs).settle(0)
+    assert_served_and_protected(inspector)
+    edges = [index for index, node in enumerate(topology.nodes) if node.role == "edge"]
+    assert all(inspector.can_join(channel, edge) for channel in range(0, len(topology.channels), 8) for edge in edges)
+
+
 def test_lost_edge_has_headroom_on_its_lanes() -> None:
     topology, pairs = create_workload(edge_egress_mbps=1200)
     driver = EngineDriver(topology, pairs)
