@@ -38,7 +38,7 @@ Periodic channels do not get this: one failure touches most of an edge's 30 link
   a raised descriptor. The 4% above removed it.
 - **Viewers at a gateway** of the channels that it relays need no admission, so no limit bounds them. The spare covers two channels, as before, but the
   scene headroom of other links now hides less of an excess. The test of any number of joins leaves those viewers out.
-- **Open:** 2 pairs of a steered run. I did not trace them.
+- **2 pairs of a steered run,** which [were traced later](bill-drift.md#steered-pairs-without-a-repair).
 
 New seeds also refused 10 and 39 joins of an outage. A main standby's trunk spare had filled its egress, and only a standby that its own edges filled
 got relief. Lower relay utilization did not help. Both runs serve every join with the general relief; one standby of seed 109 stays full.
