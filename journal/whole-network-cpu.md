@@ -59,7 +59,8 @@ The planning step takes 76 ms on an idle host. Until the epoch arrives, repairs 
 
 | change | reason |
 | --- | --- |
-| A frontend names a large site from which four messages are overdue. | The table above. |
+| A frontend names a large site from which four messages are overdue. | The table above. On virtual time, with 40 nodes in the site and the next change, the longest stall fell from 1.00 to 0.81 s. |
+| If all its pings fail, suspicions from two sites replace the data probes. | They took 0.15 s longer than the pings. |
 | It names none if most overdue nodes are elsewhere. | In that run, 187 working nodes were declared lost for 0.3 s while the site's return occupied the frontends. The cause is inferred. |
 | The return of an edge is not sent to every node at once. | The site returned in 50 steps. |
 | A trunk's link with five channels is probed after 200 ms of silence, and still left only after 450. | The cut in `curlew-1200` got its verdict after 1.0 s, and ended 2 of 160 streams. |

@@ -1,0 +1,37 @@
+"""The loss of a large site whose links are sparse. No spare covers it, so its children wait for the planner."""
+
+import asyncio
+
+import numpy as np
+from msgspec.structs import replace
+
+from relaytree.model.scenario import DEMAND_DTYPE, Scenario
+from tests.support.planning import create_channel, create_topology, create_trunk
+from tests.support.virtual_time import read_streams, simulate_scenario
+
+EDGE_COUNTS, CHANNEL_COUNT, FAULT_TIME_S = [40, 4, 4], 8, 3.0
+MAX_STALL_S = 0.9  # If the probes start only with a suspicion, the longest stall is 1.0 s.
+
+
+async def pause_large_site(run):
+    await asyncio.sleep(FAULT_TIME_S)
+    await run.injector.apply_fault("pause", "site:site-1", [f"node-{node + 1}" for node in range(EDGE_COUNTS[0])])
+
+
+def test_streams_behind_a_paused_site_resume_soon_after_the_frontends_notice(tmp_path):
+    channels = [replace(create_channel(index, 50), fps=5.0) for index in range(CHANNEL_COUNT)]
+    trunks = [
+        create_trunk(0, 1),
+        create_trunk(1, 2),
+        create_trunk(1, 3),
+        create_trunk(0, 2, 5.0),
+        create_trunk(0, 3, 5.0),
+    ]
+    edges = range(EDGE_COUNTS[0] + 1, sum(EDGE_COUNTS) + 1)
+    demand = np.array([(0, channel, edge, 1) for channel in range(CHANNEL_COUNT) for edge in edges], DEMAND_DTYPE)
+    scenario = Scenario(create_topology(EDGE_COUNTS, trunks, channels), demand)
+    report, _ = simulate_scenario(scenario, tmp_path, FAULT_TIME_S + 3, pause_large_site)
+    streams = read_streams(tmp_path)
+    stalls_s = [np.diff(stream.receive_times_s).max() for stream in streams]
+    assert not report.violations and len(streams) == len(demand)
+    assert min(stalls_s) > 0.5 and max(stalls_s) < MAX_STALL_S, (min(stalls_s), max(stalls_s))
