@@ -38,3 +38,17 @@ That was before the segmenter's steady path. A quarter of the origin's time is t
 
 The third run ended viewers with `capacity`: the link to the edge measured 476 of 762 Mbit/s. The senders, the edge and the viewer shared eight CPUs, so the cause is open.
 A poll of 10 ms also gives a link a burst as large as its unsent limit. So polls now take 5 ms, and the senders have CPUs of their own.
+
+## Polls of 5 ms
+
+[The manual](../docs/performance.md#headends) has these figures; its SRT peers are from the first series. The origin takes a third of the better peer's CPU time for UDP.
+For SRT it takes about a tenth more than MediaMTX, so that target is **missed**. One connection alone costs as much without an origin, so I attribute it to libsrt's threads.
+
+- Detecting a pause by its duration lowered SRT's frames from 37 to 27 a second. Its CPU time did not fall.
+- The shorter poll gave no gain in delay: the last byte's median was 12 to 17 ms, against 9 and 14. The forwarding tick of a busy origin grew to 8 ms or more in the same period, and
+  the poll cannot run more often than that. I did not measure the two changes separately.
+- One of six runs again shed viewers, with 474 of 706 Mbit/s measured, a few seconds after the last join. So the bursts were not the cause, or not the only one.
+  The edge's buffers grow by 95 MB a second at that time; page faults there are my next guess.
+
+A picture is complete at the origin well within 60 ms. Its first byte misses that at p99. Meeting it would require a hold of about 25 ms, which splits every picture of a paced
+stream and doubles the frames on the whole tree, for bytes that no decoder can use yet.
