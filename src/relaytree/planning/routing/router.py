@@ -35,6 +35,7 @@ _MIN_SURGE_STEP_SIZE = 8  # Channels.
 _MAX_SURGE_SHARE, _SURGE_BRANCH_COUNTS, _SURGE_SEARCH_DIVISOR = 0.15, (1000, 600_000), 8
 # Variable streams leave a trunk above the first utilization for trunks that stay below the second, in batches.
 _MAX_VARIABLE_UTILIZATION, _MAX_DETOUR_UTILIZATION, _DETOUR_BATCH_SIZE = 0.86, 0.8, 100
+_DETOUR_CANDIDATE_FACTOR = 4
 
 
 def _check_small_extensions(batch: Batch, trees: Tree) -> NDArray[np.bool_]:
@@ -139,7 +140,8 @@ class Router:
         if not records["variance"].any():
             return False
         channels = network.find_channels_on(np.empty(0, np.intp), np.flatnonzero(excess_kbps))
-        channels = rng.permutation(channels[records["variance"][channels] > 0])[:_DETOUR_BATCH_SIZE]
+        candidates = rng.permutation(channels[records["variance"][channels] > 0])
+        channels = candidates[:_DETOUR_BATCH_SIZE]
         channels = channels[: np.searchsorted(np.cumsum(records["rate_kbps"][channels]), 2 * excess_kbps.sum()) + 1]
         if len(channels) == 0:
             return False
@@ -152,13 +154,18 @@ class Router:
         if network.tariffs.has_leases:  # A lease rises when the streams have grown, and not in advance.
             is_full |= graph.estimate_free_lease_kbps() < added_kbps
         lacks_spare = (free_kbps >= 0) & (free_kbps + rate_kbps < added_kbps) & graph.trunk_spare_kbps.any()
-        batch = editor.describe_channels(channels)
-        trees = editor.solve_trees(graph.update_costs() + FULL_COST_FACTOR * graph.price_scale * is_full, batch, 1)[0]
+        # Beside wide lanes, a detour can open thin links at many times its price, so the cheapest candidates move.
+        candidates = candidates[: len(channels) * (_DETOUR_CANDIDATE_FACTOR if graph.has_wide_lanes else 1)]
+        batch, costs = editor.describe_channels(candidates), graph.update_costs()
+        trees = editor.solve_trees(costs + FULL_COST_FACTOR * graph.price_scale * is_full, batch, 1)[0]
         is_changed = trees != batch.trees
         is_moved = (is_changed & np.append(excess_kbps > 0, False)[batch.trees]).any(axis=1)
         is_moved &= ~(is_changed & np.append(is_full | graph.is_avoided, False)[trees]).any(axis=1)
         is_moved &= ~(is_changed & np.append(lacks_spare, False)[batch.trees]).any(axis=1)
-        editor.apply_trees(batch.channels[is_moved], trees[is_moved])
+        rows = np.flatnonzero(is_moved)
+        new_costs, old_costs = (np.append(costs, 0)[table[rows]].sum(axis=1) for table in (trees, batch.trees))
+        rows = np.sort(rows[np.argsort(new_costs - old_costs)[: len(channels)]])
+        editor.apply_trees(batch.channels[rows], trees[rows])
         return editor.moved_count > moved_count
 
     def _reject_moves_to_full_trunks(self, batch: Batch, trees: Tree) -> None:
