@@ -154,10 +154,14 @@ class Demand:
             self.growth.record_sample(self.site_viewers, pair_counts, now_s)
 
     def _select_edges_without_role(self) -> NDArray[np.bool_]:
-        """Return whether each node is neither a standby nor a home edge. Without lanes, any edge can be a home edge."""
+        """Return whether each node is neither a standby nor a home edge. Without lanes, any edge can be a home edge.
+
+        Where most edges have a role, a large audience fills the home edges too, so their viewers overflow to the rest.
+        """
         state = self._network.state
         has_role = (state.lane_parents == INGRESS).any(axis=0) | (state.nodes["rank"] >= STANDBY)
-        return np.asarray(~has_role & state.channels["follows_lane"].any())
+        is_majority = self._network.sum_by_site(~has_role) > self._network.sum_by_site(has_role)
+        return np.asarray(~has_role & is_majority[state.nodes["site"]] & state.channels["follows_lane"].any())
 
     def forecast_arrivals(self, horizon_s: float, now_s: float) -> NDArray[np.float32]:
         """Return the argument of `iterate_join_headroom`, and write each node's `arrival_share`."""
