@@ -33,7 +33,7 @@ from relaytree.testbed.video.settings import DEFAULT_STREAM_AGE_S, VideoSettings
 
 # Another day loads the trunks differently, and a running cluster also reserves for moves and for a growing audience.
 MARGIN_FACTOR = 1.1
-_MAX_PASS_COUNT = 3
+_MAX_PLAN_COUNT = 18  # In all passes over the peaks.
 # A further time is planned if a site receives, or an origin sends, this multiple of its rate at the planned ones.
 _MIN_PEAK_FACTOR, _EXAMINED_TIME_COUNT, _MAX_PEAK_COUNT = 1.05, 100, 6
 _MAX_BISECTION_COUNT = 7
@@ -209,7 +209,7 @@ class _OrderSearch:
     def raise_commitments(self, peaks: Sequence[_Peak], max_cost: float, is_preferred: Any = False) -> _Commitments:
         """Return the commitments that hold every peak, or the first ones that cost more than `max_cost`."""
         rates_kbps, factor = np.zeros(len(self._trunks)), self._settings.growth_factor * MARGIN_FACTOR
-        for _ in range(_MAX_PASS_COUNT):
+        for _ in range(_MAX_PLAN_COUNT // len(peaks)):
             old_kbps, results = rates_kbps, []
             for peak in peaks:
                 # The least commitment makes the planner prefer a trunk.
