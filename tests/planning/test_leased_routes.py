@@ -60,6 +60,13 @@ def test_cut_leases_a_detour_which_ends_after_the_heal():
     assert sum(lease.monthly_cost for lease in list_leases(driver.plan)) == pytest.approx(140)
 
 
+@pytest.mark.parametrize("tariff", [{"lease_sizes_mbps": (100,)}, {"lease_sizes_mbps": (100,), "committed_mbps": 100}])
+def test_protection_against_cuts_precedes_the_leases(tariff):
+    driver = EngineDriver(create_mesh(**tariff), MESH_PAIRS, PlannerSettings(protection=Protection.TRUNK))
+    assert not driver.settle(40).refused_pairs
+    assert driver.results[-1].statistics.unprotected_pair_count == 0
+
+
 def test_new_leader_keeps_the_trunks():
     driver = EngineDriver(create_mesh(lease_sizes_mbps=(100,)), MESH_PAIRS)
     driver.settle()

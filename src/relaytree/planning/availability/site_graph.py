@@ -35,6 +35,7 @@ _START_BUDGET, _MAX_START_COUNT = 36e6, 16
 _MIN_DETOUR_MS, _DEEP_DETOUR_MS = 15.0, 40.0
 # The factors of the price of a trunk that is not to be leased, and of one whose rate is paid whatever its use.
 UNLEASED_PRICE_FACTOR, _PREPAID_PRICE_FACTOR = 20.0, 0.001
+_CUT_PROTECTION_EXPONENT = 0.15
 # From the first utilization of its lease to the second, a trunk's cost rises by its price, or by this multiple of it
 # if it has sizes. No move fills a lease further; the rest is for the changes until the next full plan.
 _COSTLY_LEASE_UTILIZATION, MAX_LEASE_UTILIZATION, _FULL_LEASE_PRICE_FACTOR = 0.88, 0.95, 4.0
@@ -45,6 +46,7 @@ class SiteGraph:
 
     def __init__(self, network: Network, settings: PlannerSettings) -> None:
         self._network, self._is_protected = network, settings.protection != Protection.NONE
+        self._is_cut_protected = settings.protection == Protection.TRUNK
         self.hop_margin_ms = float(settings.hop_margin_ms)
         self.sources, self.targets = network.trunks["source_site"].copy(), network.trunks["target_site"].copy()
         self.roots = network.state.nodes["site"][network.origins]
@@ -146,6 +148,13 @@ class SiteGraph:
         return np.asarray(
             self._network.tariffs.has_sizes & (self.prepaid_kbps == 0) & (self._network.trunks["price"] > 0)
         )
+
+    def compute_standby_prices(self) -> Floats:
+        """Protection against cuts requires other trunks than the primary ones, so leases then weigh only a little."""
+        if not self._is_cut_protected:
+            return self.prices
+        factors = self._lease_factors**_CUT_PROTECTION_EXPONENT
+        return np.asarray(self.prices + self._network.trunks["price"] * (factors - self._lease_factors))
 
     def close_trunks(self, is_closed: NDArray[np.bool_]) -> None:
         """Replace `is_unleased`. The channels on those trunks are expected to leave."""

@@ -249,7 +249,7 @@ class StandbyPlane:
         margin_ms, bounds_ms = graph.hop_margin_ms, self._compute_bounds_ms(is_terminal)
         # The failure of a standby that also relays interrupts both planes.
         is_shared = (self._network.sum_by_site(state.nodes["rank"] == STANDBY) == 0) & (graph.relay_counts > 0)
-        costs = graph.prices * self._cost_factors * (1 + is_shared[graph.sources])
+        costs = graph.compute_standby_prices() * self._cost_factors * (1 + is_shared[graph.sources])
         plain_graph, avoidance_factors = (
             graph.create_graph(costs, margin_ms),
             1 + _PRIMARY_COST_WEIGHT * np.maximum(self._primary_shares, self._is_opposed),

@@ -32,7 +32,7 @@ from relaytree.testbed.bill_model.snapshot import compute_first_plan
 from relaytree.testbed.video.settings import DEFAULT_STREAM_AGE_S, VideoSettings
 
 # Another day loads the trunks differently, and a running cluster also reserves for moves and for a growing audience.
-MARGIN_FACTOR = 1.1
+MARGIN_FACTOR = 1.18
 _MAX_PLAN_COUNT = 18  # In all passes over the peaks.
 # A further time is planned if a site receives, or an origin sends, this multiple of its rate at the planned ones.
 _MIN_PEAK_FACTOR, _EXAMINED_TIME_COUNT, _MAX_PEAK_COUNT = 1.05, 100, 6
