@@ -1,0 +1,78 @@
+# Leases
+
+**Problem.** The planner priced every kbit/s alike, and spread curlew over about 200 trunks. In sizes of 1 and 10 Gbit/s, its bill was 2.04 and 3.38
+times the bound for that tariff. The targets were 1.70 and 1.50. Figures are curlew with `--video vbr`, on a shared host.
+
+## The lease of a trunk
+
+The ledger sums the classes that the promises require, rounds that up, and gives the optional classes only what is left. Raises then see the lease as
+the trunk's capacity, so unreleased optional headroom delays a raise by one acknowledgement instead of buying a size. A release that is overdue counts as required.
+
+The headroom for blocked joins lasts 1.5 s but is part of a link's load. In a test with a flash crowd it doubled a lease, so it now stops at the lease.
+The first limit used the last sized spare, which is 0 on a trunk that the crowd has just opened, and the lease still rose.
+
+A bill is the reservations plus the unused rest of each lease. Pricing each link by its share of the lease was the alternative, but a lease without a link has no row then.
+
+## Choosing the trunks
+
+First plans of seed 1, whole bill over the lease bound:
+
+| step | 1 Gbit/s | 10 Gbit/s | trunks at 10 Gbit/s |
+| --- | ---: | ---: | ---: |
+| slope scaling, then closing and swapping single trunks by re-solving 128 Steiner trees; other trunks at 20 times their price | 1.72 | 1.73 | 92 |
+| instead: annealing on each origin site's fastest tree, 30 ms deeper; standby trees restricted to the chosen trunks | 1.67 | 1.48 | 65 |
+| a hub's limit from its standby's free egress; the expected spare opens no trunk | 1.69 | 1.40 | 53 |
+
+A Steiner evaluation took about 10 ms and the fastest trees take 12 µs, so the second search tries 400,000 sets instead of 1,000. Its trees are
+not the planner's, but in a graph of 55 trunks there are few others. The first search is not in the history; it lost on both sizes.
+
+Other seeds then showed that the choice matters less than what ignores it:
+
+| cause of further trunks | effect at 10 Gbit/s | remedy |
+| --- | --- | --- |
+| A standby at 96% with join headroom moved its subtrees | seed 2: 1.54 instead of 1.42 | a further standby instead |
+| The same shortage detached subtrees, which ended the restriction | seed 4: 1.64 instead of 1.39 | not for join headroom |
+| The model let trunks overflow at 3 times their price, and each spilled channel took another trunk | seed 3: 1.68 instead of 1.45 | 30 times above 88%; a trunk that is used once is open to all |
+| Variable streams left a trunk above 86% | 6 trunks in the first 2 s | only into free leases |
+| The solver grafts the fastest path when its cheap one is late | not measured alone | it first gets only the chosen trunks |
+
+A first temperature of 0.25 gave model costs of 81,700 and 79,300 on two random seeds, and 1 to 2 gave 76,200 to 78,000. A constant cost of lateness
+often ended in a set that was 10 ms late, so the result was an early one. That cost now rises as the temperature falls.
+
+A running cluster must not search that freely. After a cold start, two searches in 90 s each replaced most trunks: 119 leases at once, and 1.84 over
+the first 300 s. With a start at 0.15 and a factor of 1.5 on new trunks, a similar ramp peaked at 73 leases and settled at 1.41 after 190 s. During its
+10 s ramp, up to 89,000 pairs were unprotected until the first full plan, where a plan without leases had none. Applying sizes to a running plan settled at 1.48 after 180 s.
+
+## Trimming and ordering
+
+With sizes of 1, 2, 5 and 10 Gbit/s, each origin site needs 2.2 Gbit/s and leased 5, which was 40% of an order of 60,600. A first plan may therefore move
+an excess to a further trunk. With the 4 cheapest alternatives, one of 8 origins was split, because most sites cannot pass channels on in time. With 40, five were.
+
+A plan on commitments packs less tightly than the plan that chose them. Verifying an order without its margin therefore passed, and a third day
+exceeded two trunks. Every pass now keeps the margin. An exponential price on the utilization of commitments, from 60 or 80%, was no better than the
+linear one from 88%: 22 and 23 exceeded trunks in four plans, against 15.
+
+| days; third day | margin | order | separately planned peaks, rounded up | third day above the order |
+| --- | ---: | ---: | ---: | --- |
+| 1, 2; 3 | 10% | 52,190 | 88,532 | 0.7%: an origin's trunk, during the day |
+| 1, 2; 3 | 18% | 53,321 | 88,532 | 0.2%: one further trunk, from the first plan |
+| 4, 5; 6 | 10% | 53,324 | 64,252 | 0.5%: early in the day |
+| 4, 5; 6 | 18% | 56,382 | 64,252 | 1.1%: one further origin trunk, from the first plan |
+
+With 18%, no lease changed during a third day, so that is the margin. It misses both aims in part: a third day within the commitments, and 20% below the
+baseline for days 4 and 5. Accepting a partial trim within the commitments removed neither further trunk, and was dropped; their cause is not known. With that
+change, the first plan of seed 7 fitted both orders. Each seed has other bitrates, so these days differ more than real ones. Planning a perturbed peak too is untried,
+as is teaching the search to split a site's traffic, which would lower the order.
+
+`simulate`, 600 s with every frame, on seeds that no constant was fitted to: 1.632, 1.660 and 1.626 at 1 Gbit/s, and 1.405, 1.403 and 1.393 at 10 Gbit/s.
+
+## The bound
+
+Dual ascent divides the prices among cuts, and one Steiner bound at the remaining prices follows. An edge could receive its copy over a leased trunk
+for nothing, so a price falls below the local one only where that gains. Rounding a cut to the sizes' greatest common divisor gave 64% of the MILP optimum
+for the sizes 4, 10 and 25, and the least sum of sizes gives 70%. With one size it is 93%, and with commitments 92%.
+
+## Usage history
+
+It is in the ledger, so it needs no further replication. A day of 200 trunks with 1% noise takes 48 kB as differences of logarithms, so 400 days take 19 MB.
+A peak of curlew's 499,000 pairs takes 349 kB. Every snapshot has all of it, so peaks are limited to 32 MiB: 96 days of curlew, and all 400 below 120,000 pairs.
