@@ -35,12 +35,36 @@ averages, their bursts 4% and their deviations 14%.
 The first half of the steered change alone gained nothing. A 7-edge site lost a relay to a further standby after the layout was chosen. One of its
 gateways then had two lanes, which doubled the spare of every site below it.
 
+Moving the cheapest of four times as many candidates off a nearly full trunk halved the summed price of the links that those moves opened on seed 131,
+where random ones had cost 3 points. Its bill fell by only about half a point.
+
+## Whole runs
+
+With a 20 s outage. Seeds 131 and 134 showed the costly moves above and the refusals below, so the last two fixes were measured on further seeds.
+
+| case | before | after | target |
+| --- | ---: | ---: | ---: |
+| curlew, 600 s, seeds 141 to 143 | 1.65 to 1.67 on other seeds | 1.594, 1.587, 1.610 | 1.60 |
+| seeds 131 to 133, before the last two fixes | | 1.619, 1.592, 1.607 | 1.60 |
+| steered, 600 s, seed 144 | | 1.694 | 1.68 |
+| steered, 201 s, seeds 104, 111 and 134 | 1.728 (600 s), 1.699, 1.762 | 1.664, 1.677, 1.725 | 1.68 |
+| periodic, seed 135 | 1.370 | 1.337 | 1.35 |
+| curlew-300, seeds 106 and 136 | 4.255 on the first | 3.833, 3.837 | 3.5 |
+| 750 programs, seed 1, 100 s without an outage; seed 138, 210 s | 1.680 | 1.651; 1.706 | 1.66 |
+
+About 9 points of the programs' bill appear after 30 s, probably as link floors. I did not trace them.
+
 ## Costs
 
 - Reservations change about twice as often, and a channel's descriptor is published about twice as often.
 - The former bias was a margin too. Offline, in 600 s of those 5,000 links, waits above 150 ms rose from 7 to 14, and those above 200 ms stayed at 2.
 - On links of 3 and 7 channels, one busy channel instead of two gives 3 and 2 waits above 200 ms instead of none, and none above 250 ms.
   A queue delay of 140 ms means a slack of 300 ms.
+- Three whole runs have a frame of 408 to 445 ms, where the slowest took 395 before. No pair is late.
+- With doubled scenes, seeds 3, 61, 62 and 63 have 0, 2, 0 and 0 late pairs; seeds 61 and 62 had 2 and 58 just before these changes. Seed 61 now reports up to 21,682
+  unprotected pairs at some time, and had none. I did not trace that.
+- CPU seconds in three alternating runs, before and after: a first plan with the traces 2.9 to 3.1 and 2.6 to 2.8, a full plan 1.3 to 1.4 and 1.0 to 1.1; with periodic frames
+  4.2 to 4.6 and 3.8 to 4.0, and 0.8 to 1.0 and 0.8 to 1.1. Ten backbones with 2% to spare still refuse no pair, and took 108 and 128 s together, in one run each.
 
 ## Steered pairs without a repair
 
@@ -48,6 +72,10 @@ Up to 15 pairs of a steered run did not survive one failure after a 20 s outage.
 heal, and no deputy has a copy of that. They now have it on their primary links too, so the standby's path is their spare. A copy through the deputy would take two more links.
 
 Steered outages also refused 1 or 2 joins. The forecast of a site's first viewers took its pair count for its size, and steered sites have about equal counts.
+In a small site, a large audience also fills the home edges, and 4 joins overflowed to an edge without headroom. Only sites in which most edges have no role now omit it.
+
+**Open:** 2 pairs of steered seed 144, and 5 of periodic seed 135, which had 1 before. One had joined on its primary link, at an edge with too little spare for it. The others that I
+examined had joined through the standby that fails, and found no path through a deputy. The check omits the nodes' last resort, a search of every link with free rate.
 
 ## Not adopted
 
