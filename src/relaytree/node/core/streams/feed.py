@@ -183,6 +183,8 @@ class ChannelFeed:
             return
         if last_sequence < self._admission.last_sequence:
             return  # From the slower of two parents.
+        if last_sequence == self._live_sequence and send_time_s < self._ingest_time_s - KEEPALIVE_INTERVAL_S:
+            return  # A grant has the parent's last sequence number, but the time of its last keepalive.
         ingest_time_s, wait_s = send_time_s, self._pacing_wait_s
         if wait_s:  # It stands for the frame that waits, whose age is the pair's.
             ingest_time_s = min(send_time_s, now_s - self._data_plane.get_path_delay_s(self._channel) - wait_s)
