@@ -94,7 +94,7 @@ def test_saturation_without_a_refusal_leaves_no_limit():
 
 @pytest.mark.parametrize(
     ("wait_s", "idle_share", "min_count", "max_count"),
-    [(0.004, 0.0, 0, 2), (0.004, 0.1, 1, 3), (0.001, 0.6, 100, 1400), (0.0001, 0.0, 100, 1400)],
+    [(0.004, 0.0, 0, 2), (0.002, 0.07, 0, 0), (0.004, 0.19, 1, 3), (0.001, 0.6, 100, 1400), (0.0001, 0.0, 100, 1400)],
 )
 def test_joins_resume_in_proportion_to_the_idle_time(wait_s, idle_share, min_count, max_count):
     host, counts = Host(), []
@@ -113,7 +113,7 @@ def test_most_watched_channel_gets_the_first_token():
     while len(admitted_channels) < 3 and host.now_s < 60:
         channels = [channel for channel in range(1, 9) if channel not in admitted_channels]
         admitted_channels += [channel for channel in channels if host.admit_join(channel, viewer_count=channel)]
-        host.add_samples(1, 0.004, idle_share=0.12)
+        host.add_samples(1, 0.004, idle_share=0.19)
     assert admitted_channels == [8, 7, 6]
 
 

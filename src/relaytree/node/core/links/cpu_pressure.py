@@ -20,7 +20,6 @@ _MAX_LASTING_WAIT_S, _MAX_DELAYING_WAIT_S = 0.008, 0.004
 # The waits of single processes differ tenfold, so some would never notice. This count is the same for all of them.
 _MAX_RUNNABLE_COUNT = 6.0
 _MIN_IDLE_SHARE = 0.025
-RESERVED_IDLE_SHARE = 0.045
 _HALF_LIFE_S = 2 * SAMPLE_INTERVAL_S  # Of the moving averages.
 _LONGEST_WAIT_FACTOR = 40  # The scheduler delays a process in proportion to its work, as for an epoch.
 _MAX_DELAY_SHARE = 0.8
@@ -76,7 +75,7 @@ class CpuPressure:
         A host without idle time that is not contended is busy with work that yields to this process.
         """
         has_long_queue = self._runnable_count > _MAX_RUNNABLE_COUNT / 2 or self._lasting_wait_s > _CONTENDED_WAIT_S
-        if self._lasting_idle_share < RESERVED_IDLE_SHARE and not (has_long_queue or self.is_host_contended):
+        if self._lasting_idle_share < _MIN_IDLE_SHARE and not (has_long_queue or self.is_host_contended):
             return 1.0
         return min(self._idle_share, self._lasting_idle_share)
 

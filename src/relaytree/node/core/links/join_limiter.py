@@ -14,11 +14,12 @@ import math
 import random
 
 from relaytree.model.refusal import Refusal
-from relaytree.node.core.links.cpu_pressure import RESERVED_IDLE_SHARE, SAMPLE_INTERVAL_S, CpuPressure
+from relaytree.node.core.links.cpu_pressure import SAMPLE_INTERVAL_S, CpuPressure
 from relaytree.node.timing import RECOVERY_BOUND_S
 
 REFUSAL_RETENTION_S = 2.5 * RECOVERY_BOUND_S  # Longer than the time between a viewer's retries.
-_AMPLE_IDLE_SHARE = 0.13
+# Longer ticks keep about 7% idle until the host is about to collapse, so the reserve is above that.
+_RESERVED_IDLE_SHARE, _AMPLE_IDLE_SHARE = 0.09, 0.2
 # New channels per second for each present one, at e times the reserve. Ticks lengthen as the host fills, so the idle
 # time falls about exponentially with the load.
 _GROWTH_RATE = 0.015
@@ -45,10 +46,10 @@ class JoinLimiter:
         self._refusals = {channel: entry for channel, entry in self._refusals.items() if entry[0] > min_time_s}
         idle_share = self._cpu.available_share
         if self._is_limited and idle_share >= _AMPLE_IDLE_SHARE:
-            self._rate_factor *= math.pow(idle_share / RESERVED_IDLE_SHARE, interval_s / _RAMP_DURATION_S)
+            self._rate_factor *= math.pow(idle_share / _RESERVED_IDLE_SHARE, interval_s / _RAMP_DURATION_S)
         else:
             self._rate_factor = 1.0
-        spare = math.log(max(idle_share / RESERVED_IDLE_SHARE, 1.0))
+        spare = math.log(max(idle_share / _RESERVED_IDLE_SHARE, 1.0))
         rate = self._rate_factor * _GROWTH_RATE * (channel_count + 1) * spare
         # Tokens wait for the retries of the most watched channels, and a second one passes over a viewer that has left.
         self._token_count = min(self._token_count + rate * interval_s, 2 + rate * REFUSAL_RETENTION_S)
@@ -77,7 +78,7 @@ class JoinLimiter:
             self._is_limited = True
         if (refusal := self._cpu.get_refusal(now_s)) is not None or not self._is_limited:
             return refusal
-        has_token = self._token_count >= 1 and self._cpu.available_share > RESERVED_IDLE_SHARE
+        has_token = self._token_count >= 1 and self._cpu.available_share > _RESERVED_IDLE_SHARE
         if not has_token or self._token_count < 1 + self._count_preceding_joins(viewer_count):
             return self._cpu.describe_saturation()
         return None
