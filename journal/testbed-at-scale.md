@@ -31,4 +31,12 @@ Checking the load workers' files in parallel was not needed. Refusals without a 
 
 A cold join takes about 35 ms of the host's CPU time at this size, over all nodes of its paths, their epochs and reports. So the warm-up's 500 joins a second
 would take over half of 32 cores. Beyond 350 nodes that rate falls in proportion, to 144 a second here. With that and [cheaper nodes](whole-network-cpu.md),
-`curlew-1200` left 17 to 32% of the host idle, and its 2 million frames were checked in 12 s.
+`curlew-1200` left 17 to 32% of the host idle, and its 2 million frames were checked in 12 s. It has not passed:
+
+| run | result |
+| --- | --- |
+| before quiet links were probed | The cut trunk ended 2 of 160 streams. No other violation. |
+| after that, beside 4 or more cores of other load | Invalid: the host saturated during the kick-off. An unchanged emulator took 22% longer for the same messages. |
+| the same, with 9 to 30% of the host idle | The cut ended 2 of 191 streams; its verdict came after 0.86 s, and its epoch after 1.02. One wrong `late` record, from the keepalive time of a move's grant, is fixed since. |
+
+The probes' timeouts grow with the wait for a CPU, which probably took back what the earlier start gained.

@@ -3,9 +3,11 @@
 import asyncio
 
 import numpy as np
+import pytest
 from msgspec.structs import replace
 
 from relaytree.model.scenario import DEMAND_DTYPE, Scenario
+from relaytree.testbed.history.manifest import LoadSettings
 from tests.support.planning import create_channel, create_topology, create_trunk
 from tests.support.virtual_time import read_streams, simulate_scenario
 
@@ -18,7 +20,7 @@ async def pause_large_site(run):
     await run.injector.apply_fault("pause", "site:site-1", [f"node-{node + 1}" for node in range(EDGE_COUNTS[0])])
 
 
-def test_streams_behind_a_paused_site_resume_soon_after_the_frontends_notice(tmp_path):
+def simulate_site_loss(directory, **options):
     channels = [replace(create_channel(index, 50), fps=5.0) for index in range(CHANNEL_COUNT)]
     trunks = [
         create_trunk(0, 1),
@@ -30,8 +32,19 @@ def test_streams_behind_a_paused_site_resume_soon_after_the_frontends_notice(tmp
     edges = range(EDGE_COUNTS[0] + 1, sum(EDGE_COUNTS) + 1)
     demand = np.array([(0, channel, edge, 1) for channel in range(CHANNEL_COUNT) for edge in edges], DEMAND_DTYPE)
     scenario = Scenario(create_topology(EDGE_COUNTS, trunks, channels), demand)
-    report, _ = simulate_scenario(scenario, tmp_path, FAULT_TIME_S + 3, pause_large_site)
-    streams = read_streams(tmp_path)
+    report, _ = simulate_scenario(scenario, directory, FAULT_TIME_S + 3, pause_large_site, **options)
+    return report, read_streams(directory)
+
+
+def test_streams_behind_a_paused_site_resume_soon_after_the_frontends_notice(tmp_path):
+    report, streams = simulate_site_loss(tmp_path)
     stalls_s = [np.diff(stream.receive_times_s).max() for stream in streams]
-    assert not report.violations and len(streams) == len(demand)
+    assert not report.violations and len(streams) == CHANNEL_COUNT * sum(EDGE_COUNTS[1:])
     assert min(stalls_s) > 0.5 and max(stalls_s) < MAX_STALL_S, (min(stalls_s), max(stalls_s))
+
+
+@pytest.mark.xfail(reason="WN1", strict=True, raises=AssertionError)
+def test_streams_behind_a_paused_site_survive_on_a_slow_host(tmp_path):
+    """The jitter stands for the ticks and the waits of nodes that share a host."""
+    report, _ = simulate_site_loss(tmp_path, load=LoadSettings(warm_up_s=3), cpu_time_scale=24, jitter_ms=60)
+    assert not report.violations
