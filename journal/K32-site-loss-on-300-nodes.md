@@ -36,3 +36,18 @@ The same command saturated the host in the first two runs of both 679ea37 and 65
 | R12's case | 1% | Invalid: saturated from the warm-up on. |
 | independent check, seed 9502, traces, `--load-share 0.5` | 7% | Invalid for one second at its start. At 33 s, four resumes were refused for lack of replay rate, and heals took up to 3.1 s (C1). |
 | `run curlew-300`, traces | 2% | Passed, as did two runs of 9da5f78. |
+
+## With admission by idle time
+
+One run each, on 32 vCPUs. All four on real processes were invalid.
+
+| run | result |
+| --- | --- |
+| virtual time: seed 61, a site's loss and then the planners', 20 s | passed |
+| virtual time: random faults 702 and 703, 30% of the channels at 40% of the frame rate, 30 s | passed |
+| two sites' losses, each followed by the planners', beside other load | Saturated during the joins. About 2,000 of 2,900 pairs were served, at 218 µs of node CPU time a frame. |
+| the same on an otherwise idle host | Collapsed during the joins, which come at 500 a second. 70% of the requested time had no live video. The checker also counted 17 wrong answers, which were not read. |
+| random faults 811, periodic | The same collapse; 63%. |
+| random faults 812, VBR | The joins fit, at 147 µs a frame. A site's pause saturated the host; 9%. |
+
+So the protocol repairs these faults, and the host lacks the CPU time for it. Whether periodic frames cost more than in the previous release was not measured.

@@ -37,6 +37,15 @@ One run each of `whole_network.py local --pair-share 0.05`, seed 31, for 10 to 3
 The last row also includes [cheaper nodes](idle-nodes.md), and its parts were not measured separately. Its first 4,000 pairs were admitted within 8 s, before most
 nodes were limited, and its 14 ends are from that burst.
 
+### The whole run
+
+A run of 100 s on a quiet host (seed 47) **failed**. It had 6,650 live pairs at time 0 with 5 ends, and 8,300 at 35 s, always with 6 to 8% idle time. At 45 s it collapsed:
+8,800 streams ended, and 4,600 pairs were live again 50 s later. Longer ticks hold the idle share near 7% over that whole range, so a reserve of 4.5% never stopped the joins.
+The reserve is now 9%. **No run has measured that.** The run queue may be the better signal for the rate too; its values in that range were not recorded.
+
+A collapse is still not stopped early. Retries of a channel that was first requested under 10 s ago, and repairs, bypass the limit. On 300 nodes, 500 such requests a second
+failed at parents while only 100 to 250 were refused at once.
+
 ## Refusals
 
 Refused clients retry 5,400 to 7,000 times a second. Each refusal took about 0.9 ms in the edge: a wake-up, a worker's connection, a parser, a task and a timer, all with

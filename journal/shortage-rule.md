@@ -79,3 +79,22 @@ On virtual time, `benchmarks.overload --case edges-throttle` went from 59% to 71
 
 A catch-up waited for its next poll after a link's socket had drained. Asking again for every negative spare rate made 16 of 16 phases of an outsized
 keyframe timely, instead of 11, but delayed another case from 394 to 406 ms. Asking again only for the node's own lagging links gives 15 of 16, and was kept.
+
+## Shed streams that wait too long
+
+Traces of failed `search --only throttle` seeds showed three causes. None of these changes was kept.
+
+| change, cumulative | failed of seeds 9000 to 9039 |
+| --- | ---: |
+| none | 17 |
+| A new primary route without a recent queue overrules the node's estimate of its ingress, which had held repairs for 0.5 to 1.2 s after their epoch. | 18 |
+| The same for a link without a present queue; and the planner confirms a shortage after 0.12 s instead of 0.3 s. | 16 |
+| A shed channel asks again once its link has been empty for 0.4 s. An empty link cannot show that its limit has ended. | 12 |
+
+Those seeds had chosen the changes. On seeds 9200 to 9239, 11 failed both before and after the two changes of the node. The shorter confirmation was left out there, except
+in the first five seeds: it caused an origin failover for a throttle of 1 s. With the node's changes, `benchmarks.overload --case edges-throttle` on real processes served 82 and 84% in
+the mean second and 76 and 79% in the worst, and one of the two runs had four gaps after 2 s. Without them, one run had 85 and 74%.
+
+Most remaining failures need an epoch within 1.3 s of a shedding. The planner postpones it while several shortages overlap, or the new route needs a second epoch for its limits.
+
+[CPU time](cpu-admission.md) has the rule that replaced the one above.

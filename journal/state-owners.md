@@ -47,3 +47,4 @@ The rest need one of these first:
 
 A tenth test showed VT5: behind a trunk that has slowed from 300 to 410 ms, 6 to 10 of about 25 refusals say `unreachable` instead of `delay`.
 The partial simulator's test checks only the last one. Using the measured round trip in `answer_delay_s` changed nothing.
+The cause was that the last frames of a closed subscription restarted the link's silence timer before the next request could be answered. That is fixed.
