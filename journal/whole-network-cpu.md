@@ -41,6 +41,12 @@ waits do, so it stays 80 to 90% busy over a wide range of load. Capacity is ther
 
 Together with the compiled link bookkeeping and [admission by idle time](cpu-admission.md), the host carried 6,900 live pairs while it refused 5,400 requests a second.
 
+| whole network | result |
+| --- | --- |
+| 2,600 pairs, before | All frames live, but 490 refusals during the ramp, with 16 to 40% of the host idle. |
+| 2,600 pairs for 100 s, after | 99.97% live, no refusal and no end; p99 at most 200 ms; 22 to 36% idle. |
+| 5,400 pairs; a prototype of the first two changes with a leaf's tick of 120 ms, and no CPU admission | 99.87% live, 8 ends, p99 300 ms; 6 to 14% idle. |
+
 ## Repairs that wait for the planner
 
 Nothing is reserved for the loss of a site. On virtual time, with ample CPU time, the pause of Atlanta's 76 nodes interrupted 483 of 5,200 pairs elsewhere.
