@@ -110,6 +110,9 @@ class FakeDataPlane:
     def get_retry_grace_s(self) -> float:
         return RETRY_GRACE_S
 
+    def is_forwarding_behind(self) -> bool:
+        return False
+
     def record_deferrable_work(self, duration_s: float) -> None:
         """The test sets `overload`."""
 

@@ -184,6 +184,9 @@ class DataPlane(Protocol):
     def record_deferrable_work(self, duration_s: float) -> None:
         """Leave `duration_s` out of the CPU time by which the node judges its load, because it yields to forwarding."""
 
+    def is_forwarding_behind(self) -> bool:
+        """Return whether the latest poll has left input of the links unread. Deferrable work should then wait."""
+
     async def probe_free_share(self, node: int, timeout_s: float) -> float | None:
         """Return `ViewerLoad.get_signed_share` of `node`, or None if it is not ready or silent on its data address."""
 

@@ -39,7 +39,8 @@ from relaytree.runtime.limits import count_available_cpus
 POLL_BURST_COUNT = 4
 TIMER_RESOLUTION_S = 0.001
 # Between two polls without a pause, the event loop gets enough iterations to accept a probe and to answer it.
-_YIELDED_ITERATION_COUNT = 8
+# They end early after this much CPU time, because a poll's own duration is limited and each may start other work.
+_YIELDED_ITERATION_COUNT, _MAX_YIELDED_CPU_TIME_S = 8, 0.002
 # An origin sleeps through a tick after one with this many published frames.
 MIN_BATCHED_FRAME_COUNT = 4
 
@@ -49,6 +50,7 @@ _logger = structlog.get_logger()
 class Poller:
     def __init__(self, core: ForwardingCore) -> None:
         self.deferrable_cpu_time_s = 0.0
+        self.has_unread_input = False  # After the latest poll.
         self._core = core
         self._loop = asyncio.get_running_loop()
         self._epoll = select.epoll()
@@ -63,7 +65,7 @@ class Poller:
         self._ticks = TickController()
         self._cpu_time_s: float | None = None  # At the end of the previous poll, unless the core was settled.
         self._request_count = 0  # Calls of `schedule_poll` since the previous poll.
-        self._yield_count = 0
+        self._yield_count, self._yield_end_cpu_time_s = 0, 0.0
         self._is_watching = False
         self._is_closed = False
         self._set_watching(True)
@@ -110,7 +112,7 @@ class Poller:
         self.writer.close()
 
     def _handle_timer(self) -> None:
-        if self._yield_count:
+        if self._yield_count and time.thread_time() < self._yield_end_cpu_time_s:
             self._yield_count -= 1
             self._timer = self._loop.call_soon(self._handle_timer)
             return
@@ -135,15 +137,17 @@ class Poller:
         else:
             tick_s = max_tick_s = self._compute_tick_s(now_s)
             burst_s = POLL_BURST_COUNT * tick_s
-        duration_s, has_unread_input = time.monotonic() - now_s, has_events and self._reader.has_unread_input
+        duration_s, self.has_unread_input = time.monotonic() - now_s, has_events and self._reader.has_unread_input
         self._reader.adjust_poll_size(duration_s)
-        if has_unread_input:
+        if self.has_unread_input:
             tick_s = max_tick_s = burst_s = 0.0
         self._yield_count = _YIELDED_ITERATION_COUNT if duration_s > max_tick_s else 0
+        if self._yield_count:
+            self._yield_end_cpu_time_s = time.thread_time() + _MAX_YIELDED_CPU_TIME_S
         is_ticking, request_count, self._request_count = False, self._request_count, 0
         if has_events or request_count:
             self._next_poll_time_s = max(self._next_poll_time_s, now_s - burst_s) + max_tick_s
-            is_ticking = self._next_poll_time_s > now_s or not self._is_watching or has_unread_input
+            is_ticking = self._next_poll_time_s > now_s or not self._is_watching or self.has_unread_input
         if is_ticking == self._is_watching:
             self._set_watching(not is_ticking)
         if is_ticking:

@@ -121,6 +121,9 @@ class NetworkNode(ForwardingCore):
     def record_deferrable_work(self, duration_s: float) -> None:
         self._poller.deferrable_cpu_time_s += duration_s
 
+    def is_forwarding_behind(self) -> bool:
+        return self._poller.has_unread_input
+
     def set_viewer_load(self, load: ViewerLoad) -> None:
         self._viewer_load = load
 

@@ -41,6 +41,7 @@ def _read_runnable_time_s() -> float:
 class RequestQueue:
     def __init__(self) -> None:
         self.record_work: Callable[[float], None] = lambda _duration_s: None
+        self.is_forwarding_behind: Callable[[], bool] = lambda: False
         self._loop = asyncio.get_running_loop()
         self._events: deque[tuple[WorkerTransport, bytes | None, float]] = deque()
         self._spare_time_s, self._time_s, self._cpu_time_s = 0.0, time.monotonic(), _read_runnable_time_s()
@@ -59,7 +60,8 @@ class RequestQueue:
         self._time_s, self._cpu_time_s = now_s, cpu_time_s
         batch_size = min(int(self._spare_time_s / EVENT_DURATION_S), _MAX_BATCH_SIZE)
         min_count = _OVERDUE_BATCH_SIZE if now_s > self._events[0][2] + _MAX_WAIT_S else _MIN_BATCH_SIZE
-        max_count = _MIN_BATCH_SIZE if interval_s > _MAX_ITERATION_DURATION_S else max(batch_size, min_count)
+        is_behind = interval_s > _MAX_ITERATION_DURATION_S or self.is_forwarding_behind()
+        max_count = _MIN_BATCH_SIZE if is_behind else max(batch_size, min_count)
         while self._events and self._events[0][2] < now_s - QUEUE_TIMEOUT_S:
             self._dispatch_next_event()
             if time.monotonic() > now_s + _EXPIRED_BATCH_DURATION_S:
