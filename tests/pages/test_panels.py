@@ -1,7 +1,7 @@
 import pytest
 
 from relaytree.pages import panels
-from relaytree.pages.panels import BarChart, Figure, Figures, LineChart, MapSite, SiteMap, Table
+from relaytree.pages.panels import BarChart, Disclosure, Figure, Figures, LineChart, MapSite, SiteMap, Table
 from relaytree.pages.rendering import render_report
 
 MARKUP = '"><script>alert(1)</script>'
@@ -12,14 +12,14 @@ def test_names_stay_text_in_every_panel():
         MARKUP,
         [
             Figures([Figure(MARKUP, MARKUP)]),
-            Table(MARKUP, [MARKUP], [[MARKUP]]),
+            Table(MARKUP, [MARKUP], [[MARKUP], [Disclosure(MARKUP, MARKUP, [MARKUP])]]),
             BarChart(MARKUP, [MARKUP], [(MARKUP, [1], MARKUP)]),
             LineChart(MARKUP, [0, 1], {MARKUP: [1, 2]}, [(0.5, MARKUP)]),
             SiteMap(MARKUP, [MapSite(MARKUP, (0, 0), 1, True, 0)], [], [], []),
         ],
     )
     assert "<script" not in page
-    assert page.count("&lt;script&gt;") == 20
+    assert page.count("&lt;script&gt;") == 24
 
 
 def test_line_is_scaled_to_a_round_top_and_interrupted_by_none():
