@@ -56,6 +56,29 @@ Those three were too small to separate that way, so their own figures are from p
 - **More threads for TLS.** The writer had assumed 2 encrypted bytes per ns, and the machine does 1.4. It now assumes 1, which gives `gateway-viewers` four helpers instead of two.
 - **A restart** spent 0.22 s of 1.7 in garbage collections during its imports, which now run without them. numba takes 0.5 s, loading the 26 kernels 0.3, aiohttp 0.2 and the command line 0.3.
 
+## Against the targets
+
+[The manual](../docs/performance.md#one-edge) has the runs. The VM was idle, but its host was not: the C relay varied by a third between rounds.
+
+| measure | target | each round | met |
+| --- | --- | --- | --- |
+| `edge` over nginx | 2.5 | 2.4, 2.0, 2.5 | no |
+| `gateway` over nginx | 2.5 | 2.1, 2.4, 2.7 | no |
+| `fan-out` over nginx | 4 | 4.0, 3.75, 4.0 | without margin |
+| `gateway` with TLS over nats-server; nginx has no TLS in this benchmark | 1.5 | 1.8, 1.5 | yes |
+| `gateway-viewers`, busiest thread; with TLS | 0.6 | 0.50, 0.39; 0.48, 0.50 | yes |
+| 25 Gbit/s with TLS on 8 CPUs, p99 | 25 ms | 23 ms, and one refusal during the setup | narrowly |
+| a probe; `/healthz` | 50 ms | 25, 21; 33, 33 | yes |
+| `thin` | 2.5% | 5.5, 5.4, 6.8 | no; it needs a tick above the planned delay |
+| a start | 2 s | 1.2 to 1.7 s for `thin`, and up to 3.0 s with 6,300 subscriptions on one CPU | only for small nodes |
+
+The third round's output was lost for the rows with two values. An earlier series, before the last small changes, gave 2.8 and 2.6 on `edge`, 2.6 and 2.2 on `gateway`, 4.0 twice on
+`fan-out`, 1.9 and 1.7 with TLS, and 17.8 ms at 25 Gbit/s. By medians the node now has 0.9, 1.0 and 1.5 times the C relay's throughput on the three profiles. Its own system calls are
+about three quarters of its time, so removing all of user space would gain a third. In the first round, `edge` and `gateway` were still moving to huge pages after 45 s.
+
+One run of `python -m benchmarks.edge full`, under a sampling profiler, saturated the event loop while its viewers were still joining, and stayed in a storm of 32,000 refusals.
+Half of that time was outside the poll, and a quarter went to admitting and releasing channels. So the steady path is not what limits that case.
+
 ## What is left
 
 | | evidence |
