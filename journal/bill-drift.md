@@ -54,6 +54,9 @@ With a 20 s outage. Seeds 131 and 134 showed the costly moves above and the refu
 
 About 9 points of the programs' bill appear after 30 s, probably as link floors. I did not trace them.
 
+The nodes' own code, on virtual time, billed 1,497 in the first 20 s of curlew-300, and `simulate` 1,332. The target is a difference of 5%. Both served every request,
+with 33 and 109 epochs. Those seconds probably still have the headroom of the cold start; a longer run and the cause are open.
+
 ## Costs
 
 - Reservations change about twice as often, and a channel's descriptor is published about twice as often.
