@@ -72,6 +72,17 @@ The planning step takes 76 ms on an idle host. Until the epoch arrives, repairs 
 | A trunk's link with five channels is probed after 200 ms of silence, and still left only after 450. | The cut in `curlew-1200` got its verdict after 1.0 s, and ended 2 of 160 streams. |
 | A node with a pending repair has the short tick, unless it is starved. | About 12 ms for each hop of the grant, by calculation. |
 
+With all of these, 5,300 pairs ran on a quiet host. In 20 s of play, a gateway was killed at 2 s, and Atlanta paused from 8 to 16 s.
+No run collapsed, and none had a refusal or an end before the faults, with 17 to 27% of the host idle. The first ends came 1.4 to 1.5 s after the pause.
+
+| seed | ends; refusals; live frames | the same with an idle reserve of 9% |
+| --- | --- | --- |
+| 101 | 50; 0; 99.66% | 51; 0; 99.52% |
+| 102 | 241; 138; 98.55% | 299; 323; 98.07% |
+| 103 | 159; 13; 98.93% | 140; 40; 99.10% |
+
+The repair still saturates the host for a moment. Planning during the probes could save the 0.3 s between the verdict and the epoch.
+
 ## What was not built
 
 - **One compiled call for a whole poll.** The interpreter's glue between the kernels is about 12% of an edge.
