@@ -107,3 +107,9 @@ Rejected by estimate, without a prototype:
 The stream of that scenario exceeds its declaration in its first second. The meter's prior then requires 18.1 Mbit/s for a mean of 4, and the origin's widest trunk
 has 12. With hindsight, one recorded stream requires 3.1 times its mean, so a smaller prior would turn the end into late frames. It needs a refusal before the first
 frame, or an admission below the rule, and is still open.
+
+## A cost found afterwards
+
+Sizing scene headroom by slack (5aab8bbe) slowed the move of an HLS session to a cold second edge. On virtual time, its first playlist came within 1 s
+of the crash before that commit, and after 1.2 s with it (HL1). The probable cause is that the join's replay and history use that headroom. The bills
+above include the change. It must be undone, or the replay must get its rate in another way.
