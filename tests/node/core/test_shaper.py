@@ -167,6 +167,21 @@ def test_replay_leaves_the_tokens_for_a_keyframe(purpose):
     assert connection.get_frames() == ([keyframe], [])
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="RS1")
+@pytest.mark.parametrize("interval_ms", [20, 25, 45, 60])
+def test_replay_gets_the_spare_rate_at_long_flush_intervals_and_delays_no_live_frame(interval_ms):
+    connection, live_kbps, spare_kbps, flush_count = AuditedConnection(), 26_000, 5000, 40
+    shaper = create_shaper(connection, live_kbps + spare_kbps)
+    shaper.set_load(compute_channel_load(Descriptor(live_kbps, 1000.0, 500.0)))
+    request_frame(shaper, encode_frame(0, 1, 0, 0, 0, bytes(4 << 20)), Purpose.RESUME)
+    for sequence in range(1, flush_count + 1):
+        connection.now_s += interval_ms / 1000
+        shaper.queue.append(encode_frame(0, 1, 0, sequence, 0, bytes(live_kbps * interval_ms // 8)))
+        flush_shaper(shaper, connection.now_s)
+        assert len(connection.get_frames()[0]) == sequence
+    assert len(connection.data) / 125 / connection.now_s > live_kbps + 0.9 * spare_kbps
+
+
 @pytest.mark.parametrize(("work_ms", "expected_tick_ms"), [(1, 6), (1.54, 7), (5, 8), (7.2, 10), (50, 15)])
 def test_lasting_work_extends_the_tick(work_ms, expected_tick_ms):
     controller = tick.TickController()
