@@ -79,7 +79,6 @@ def create_scenario():
     return Scenario(create_topology([2, 2], trunks, channels), np.array(sorted(demand), DEMAND_DTYPE))
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="RS1")
 @pytest.mark.parametrize(("sender", "wait_s"), [(ORIGIN, 0.03), (GATEWAY, 0.05)])
 def test_simultaneous_resumes_behind_a_busy_sender_get_every_frame(tmp_path, sender, wait_s):
     """RS1."""

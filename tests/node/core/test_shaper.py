@@ -167,7 +167,6 @@ def test_replay_leaves_the_tokens_for_a_keyframe(purpose):
     assert connection.get_frames() == ([keyframe], [])
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="RS1")
 @pytest.mark.parametrize("interval_ms", [20, 25, 45, 60])
 def test_replay_gets_the_spare_rate_at_long_flush_intervals_and_delays_no_live_frame(interval_ms):
     connection, live_kbps, spare_kbps, flush_count = AuditedConnection(), 26_000, 5000, 40

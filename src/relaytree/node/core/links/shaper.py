@@ -40,7 +40,8 @@ BURST_MARGIN_BYTES = 512
 # The kernel holds about this much unsent data, which leaves as one burst when the path or the receiver resumes.
 UNSENT_DURATION_S = 0.01
 MIN_UNSENT_BYTES = 16384
-# Low-priority frames leave the tokens for the channels' bursts and for jitter, but may take this top part.
+# Low-priority frames leave the tokens for the channels' bursts and for jitter, but may take this top part. It grows
+# with the interval between two flushes, up to `JITTER_DURATION_S`. See journal/RS1-replay-on-a-busy-sender.md.
 SPARE_DURATION_S = 0.015
 SPARE_BYTES = 8192
 JITTER_DURATION_S = 0.1
@@ -102,6 +103,7 @@ class Shaper(ShaperState):
         self._backlog: deque[Buffer] = deque()
         self._is_inside_message = False  # The first item of the backlog is the rest of a partly sent message.
         self.replay_queue = ReplayQueue()  # Whoever adds a frame sets `has_backlog`.
+        self._replay_flush_time_s = math.inf  # Of the latest flush, if requested frames then waited for tokens.
         self._short_write_time_s = -math.inf  # When the connection last accepted less than it was given.
         self._is_last_write_short, self._buffered_size = False, 0
         # While the socket is the limit: the balance if it had accepted the whole backlog.
@@ -135,7 +137,7 @@ class Shaper(ShaperState):
         self.queue.clear()
         self._backlog.clear()
         self.has_backlog, self.backlog_bytes, self.replay_queue = False, 0, ReplayQueue()
-        self._is_inside_message = False
+        self._is_inside_message, self._replay_flush_time_s = False, math.inf
         self.handle = 0 if connection is None else connection.handle
         if connection is not None:
             self.record_size_bytes = connection.record_size_bytes
@@ -213,8 +215,9 @@ class Shaper(ShaperState):
             self._limit_tokens()
         tokens = self.bucket.tokens
         budget = 2 * int(tokens) - compute_wire_size(self, int(tokens)) if tokens > 0 else 0
+        flush_interval_s, self._replay_flush_time_s = now_s - self._replay_flush_time_s, math.inf
         if not self.is_socket_limited(now_s):
-            self._add_fragments(budget, now_s)
+            self._add_fragments(budget, flush_interval_s, now_s)
         if not self._backlog or budget <= 0:
             return None
         buffers, self._write_size = self._select_buffers(budget)
@@ -303,27 +306,31 @@ class Shaper(ShaperState):
         ceiling = self.bucket.capacity - self._buffered_size - self._unsent_limit - BURST_SIZE_BYTES
         self.bucket.tokens = min(self.bucket.tokens, max(ceiling, MIN_FRAGMENT_BYTES))
 
-    def _limit_reserve_bytes(self, size: float) -> float:
-        return min(size, self.bucket.capacity - self.bucket.rate * SPARE_DURATION_S - SPARE_BYTES)
+    def _limit_reserve_bytes(self, size: float, flush_interval_s: float = 0.0) -> float:
+        """Leave room for the tokens of `flush_interval_s`, which a fuller bucket would discard by the next flush."""
+        duration_s = min(max(flush_interval_s, SPARE_DURATION_S), JITTER_DURATION_S)
+        return min(size, max(0.0, self.bucket.capacity - self.bucket.rate * duration_s - SPARE_BYTES))
 
-    def _compute_reserve_bytes(self, entry: QueuedFrame, now_s: float) -> float:
+    def _compute_reserve_bytes(self, entry: QueuedFrame, now_s: float, flush_interval_s: float = 0.0) -> float:
         """Return the balance that `entry` leaves in the bucket.
 
         A repair also takes the tokens that the link's spare rate repays within the recovery bound.
         """
         rate = self.bucket.rate
-        reserve_bytes = self._limit_reserve_bytes(self._live_burst_bytes)
+        reserve_bytes = self._limit_reserve_bytes(self._live_burst_bytes, flush_interval_s)
         if entry.priority is not Purpose.LIVE:
             return reserve_bytes
         keyframe_bytes = min(reserve_bytes, self._typical_burst_bytes) - self.replay_queue.missed_keyframe_bytes
         repaid_bytes = max(0.0, rate - self._live_rate) * (entry.deadline_s + RESPONSE_MARGIN_S - now_s)
         return max(keyframe_bytes - repaid_bytes, 0.0)
 
-    def _add_fragments(self, budget: int, now_s: float) -> None:
+    def _add_fragments(self, budget: int, flush_interval_s: float, now_s: float) -> None:
         """Append requested frames to the backlog, as far as `budget` exceeds the backlog and their reserve."""
         while (entry := self.replay_queue.get_next_frame(now_s)) is not None and entry.frame is not None:
-            room = budget - int(self._compute_reserve_bytes(entry, now_s)) - self.backlog_bytes - FRAGMENT_HEADER_SIZE
+            reserve_bytes = int(self._compute_reserve_bytes(entry, now_s, flush_interval_s))
+            room = budget - reserve_bytes - self.backlog_bytes - FRAGMENT_HEADER_SIZE
             if room < MIN_FRAGMENT_BYTES:
+                self._replay_flush_time_s = now_s
                 return
             fragment = encode_fragment(MessageKind.FRAGMENT, entry.frame, entry.sent_size, room)
             entry.sent_size += len(fragment) - FRAGMENT_HEADER_SIZE
