@@ -1,6 +1,7 @@
 """`relaytree order`, with the real planner."""
 
 import json
+import math
 import shutil
 
 import numpy as np
@@ -12,6 +13,10 @@ from relaytree.cli.main import create_application
 from relaytree.model.errors import InputError
 from relaytree.model.scenario import DEMAND_DTYPE, Scenario
 from relaytree.model.scenario_files import read_topology, write_scenario
+from relaytree.planning.settings import PlannerSettings
+from relaytree.testbed.bill_model.ordering import OrderSettings, _OrderSearch, _select_peaks
+from relaytree.testbed.builtin_scenarios import load_scenario
+from relaytree.testbed.video.settings import VideoSettings
 from tests.support.planning import create_channel, create_topology, create_trunk
 
 SIZES_MBPS = (10.0, 20.0, 50.0, 100.0)
@@ -73,6 +78,18 @@ def test_order_holds_the_peak_of_every_day(tmp_path, write_day, sizes_mbps):
         )
         if sizes_mbps:
             assert result["bill"]["origin"] + result["bill"]["trunk"] == pytest.approx(order["monthly_cost"])
+
+
+def test_origin_trunk_is_removed_if_the_largest_one_holds_its_peak(write_day):
+    day = load_scenario(str(write_day("day", 1)))
+    settings = OrderSettings(PlannerSettings(), VideoSettings())
+    peaks = _select_peaks([day], settings.video)
+    search = _OrderSearch(day.topology.trunks, settings, lambda message: None)
+    divided = search.raise_commitments(peaks, math.inf, min_kbps=np.array([300_000.0, 20_000, 0, 0]))
+    merged = search._remove_redundant_trunks(peaks, divided)
+    assert (divided.rates_kbps[1], merged.rates_kbps[1]) == (20_000, 0)
+    assert merged.cost < divided.cost
+    assert (merged.refused_pair_count, merged.unprotected_pair_count) == (0, 0)
 
 
 def test_order_shows_the_change_from_the_contract_and_follows_growth(tmp_path, write_day):

@@ -94,6 +94,24 @@ def test_small_excess_takes_the_free_part_of_another_lease():
     assert all(set(get_leased_mbps(result.plan).values()) == {20} for result in driver.results)
 
 
+@pytest.mark.parametrize(("detour_count", "detour_mbps"), [(2, 13), (4, 7)])
+def test_first_plan_divides_an_excess_among_commitments_instead_of_leasing(detour_count, detour_mbps):
+    """Site 1 requires about 34 Mbit/s and has 20. No single detour holds the rest, and a lease from site 2 would."""
+    detour_sites = range(3, 3 + detour_count)
+    committed_mbps = {(0, 1): 20, (0, 2): 100} | {
+        sites: detour_mbps for site in detour_sites for sites in ((0, site), (site, 1))
+    }
+    trunks = [
+        replace(create_trunk(*sites), lease_sizes_mbps=(50, 100), committed_mbps=committed_mbps.get(sites, 0))
+        for sites in (*committed_mbps, (2, 1))
+    ]
+    trunks[-1] = replace(trunks[-1], price_per_mbps=0.1)
+    topology = create_topology([1] * (2 + detour_count), trunks, [create_channel(index, 4000) for index in range(8)])
+    driver = EngineDriver(topology, [(channel, 1) for channel in range(8)], BARE_SETTINGS)
+    assert not driver.settle(100).refused_pairs
+    assert all(get_leased_mbps(result.plan) == pytest.approx(committed_mbps) for result in driver.results)
+
+
 @pytest.mark.parametrize("has_video", [False, True])
 def test_leases_cost_far_less_than_the_rounded_reservations_of_a_plan_without_them(has_video):
     scenario = load_scenario("curlew-300")

@@ -318,10 +318,15 @@ class Planner:
             self._trim_first_leases()
 
     def _trim_first_leases(self) -> None:
-        for _ in range(_MAX_TRIM_ROUND_COUNT):
-            self.compute_headroom(is_full=True)
-            if not trim_leases(self.network, self.graph, self.editor, np.inf):
-                break
+        """Fit the channels, which were routed before their headroom was known, into the leases.
+
+        Both the relief of a shortage in a full sizing and a trim with `can_buy` can lease a trunk, so they come last.
+        """
+        for is_full, can_buy in ((False, False), (True, False), (True, True)):
+            for _ in range(_MAX_TRIM_ROUND_COUNT):
+                self.compute_headroom(is_full)
+                if not trim_leases(self.network, self.graph, self.editor, np.inf, can_buy):
+                    break
         self.graph.close_trunks(self.graph.is_unleased & (self.network.trunks["used_kbps"] < 1))
 
     def iterate_full_plan(self) -> Iterator[None]:

@@ -6,6 +6,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from relaytree.planning.availability.site_graph import MAX_LEASE_UTILIZATION, SiteGraph
+from relaytree.planning.routing.congestion import FULL_COST_FACTOR
 from relaytree.planning.routing.tree_editor import Batch, TreeEditor
 from relaytree.planning.steiner.graph import NO_ARC, Floats, Tree
 from relaytree.planning.tables.network import Network
@@ -14,18 +15,21 @@ from relaytree.planning.tables.network import Network
 _ADDED_RATE_FACTOR = 1.3
 # A trunk is trimmed by at most this share of its traffic. The channels that are tried have this multiple of that rate.
 _MAX_TRIMMED_SHARE, _CANDIDATE_RATE_FACTOR = 0.6, 6.0
-_FULL_COST_FACTOR = 10.0
-_MAX_TRUNK_COUNT = 100
+# A trunk below this multiple of its next lower lease is trimmed too, so the rest of its current size is not free.
+_SMALL_EXCESS_FACTOR = 1.15
+_MAX_TRUNK_COUNT, _MAX_PASS_COUNT = 100, 6
 # A first plan also tries this many parallel trunks, if their further lease costs at most this share of the saving.
 # Few sites can pass an origin's channels on in time, so more of its trunks are tried.
 _MAX_PURCHASE_COUNT, _MAX_ORIGIN_PURCHASE_COUNT, _MAX_PURCHASE_SHARE = 4, 40, 0.8
 _SEED = 1
 
 
-def trim_leases(network: Network, graph: SiteGraph, editor: TreeEditor, max_moved_count: float) -> bool:
+def trim_leases(
+    network: Network, graph: SiteGraph, editor: TreeEditor, max_moved_count: float, can_buy: bool = False
+) -> bool:
     """Move at most `max_moved_count` trunk branches, where each saves the most. Return whether any did move.
 
-    Without a limit, as in a first plan, the channels may also take a further lease that costs less than they save.
+    With `can_buy`, the channels of an exceeded lease may also take a further lease that costs less than they save.
     """
     tariffs, rng, has_moved = network.tariffs, np.random.default_rng(_SEED), False
     promised_kbps = graph.estimate_promised_kbps()
@@ -37,13 +41,18 @@ def trim_leases(network: Network, graph: SiteGraph, editor: TreeEditor, max_move
     # A lease that is not exceeded yet must not rise, so it comes first.
     is_exceeded, trunks = promised_kbps > goals_kbps, np.flatnonzero(is_trimmed)
     for trunk in trunks[np.lexsort((excess_kbps[trunks] / savings[trunks], is_exceeded[trunks]))][:_MAX_TRUNK_COUNT]:
-        rate_kbps = graph.estimate_promised_kbps()[trunk] - MAX_LEASE_UTILIZATION * goals_kbps[trunk]
+        trunk_kbps = graph.estimate_promised_kbps()[trunk]
+        rate_kbps = trunk_kbps - MAX_LEASE_UTILIZATION * goals_kbps[trunk]
+        saving = savings[trunk] * (can_buy and trunk_kbps > goals_kbps[trunk])
+        # Every move toward a prepaid rate helps. A purchase, or the fall of another lease, requires the whole rate.
+        min_kbps = rate_kbps if saving or goals_kbps[trunk] > graph.prepaid_kbps[trunk] else 0.0
         channels = rng.permutation(network.find_channels_on(np.empty(0, np.intp), np.array([trunk])))
         sums_kbps = np.cumsum(network.state.channels["rate_kbps"][channels])
         batch = editor.describe_channels(channels[: np.searchsorted(sums_kbps, _CANDIDATE_RATE_FACTOR * rate_kbps) + 1])
-        can_buy = max_moved_count == np.inf and is_exceeded[trunk]
-        for free_kbps in _iterate_free_rates(network, graph, trunk, rate_kbps, savings[trunk] * can_buy):
+        for free_kbps in _iterate_free_rates(network, graph, trunk, rate_kbps, saving):
             trees, rows = _find_detours(network, graph, editor, batch, trunk, rate_kbps, free_kbps)
+            if network.state.channels["rate_kbps"][batch.channels[rows]].sum() < min_kbps:
+                continue
             moved_count = np.count_nonzero((trees != batch.trees)[rows] & (trees[rows] != NO_ARC))
             if 0 < moved_count <= max_moved_count:
                 editor.apply_trees(batch.channels[rows], trees[rows])
@@ -56,8 +65,12 @@ def _iterate_free_rates(
     network: Network, graph: SiteGraph, trunk: int, excess_kbps: float, saving: float
 ) -> Iterator[Floats]:
     """Yield the free rates of the current leases, and then those with one further lease beside `trunk`."""
-    yield graph.estimate_free_lease_kbps()
     tariffs, promised_kbps, trunks = network.tariffs, graph.estimate_promised_kbps(), network.trunks
+    lower_kbps = tariffs.find_lower_leases(tariffs.round_up(promised_kbps))
+    is_exceeded = promised_kbps > np.maximum(lower_kbps, graph.prepaid_kbps)
+    is_exceeded &= promised_kbps < _SMALL_EXCESS_FACTOR * lower_kbps
+    current_kbps = np.where(is_exceeded & tariffs.has_sizes, 0, graph.estimate_free_lease_kbps())
+    yield current_kbps.copy()
     leased_kbps = tariffs.round_up((promised_kbps + _ADDED_RATE_FACTOR * excess_kbps) / MAX_LEASE_UTILIZATION)
     costs = trunks["price"] * (leased_kbps - tariffs.round_up(promised_kbps))
     # The trunks out of a site without edges are alternatives too, because all carry its origins' channels.
@@ -65,10 +78,7 @@ def _iterate_free_rates(
     sites, count = (graph.targets, _MAX_PURCHASE_COUNT) if has_edges else (graph.sources, _MAX_ORIGIN_PURCHASE_COUNT)
     candidates = np.flatnonzero((sites == sites[trunk]) & (costs > 0) & (costs < _MAX_PURCHASE_SHARE * saving))
     for candidate in candidates[np.argsort(costs[candidates], kind="stable")][:count]:
-        free_kbps, max_kbps = (
-            graph.estimate_free_lease_kbps(),
-            min(leased_kbps[candidate], trunks["capacity_kbps"][candidate]),
-        )
+        free_kbps, max_kbps = current_kbps.copy(), min(leased_kbps[candidate], trunks["capacity_kbps"][candidate])
         free_kbps[candidate] = MAX_LEASE_UTILIZATION * max_kbps - promised_kbps[candidate]
         yield free_kbps
 
@@ -82,25 +92,36 @@ def _find_detours(
     excess_kbps: float,
     free_kbps: Floats,
 ) -> tuple[Tree, list[int]]:
-    """Return trees without `trunk`, and rows of them that remove `excess_kbps` and fit `free_kbps`, if any do."""
-    rates_kbps, is_full = (
-        network.state.channels["rate_kbps"][batch.channels],
-        free_kbps < _ADDED_RATE_FACTOR * excess_kbps,
-    )
-    costs = graph.update_costs() * np.where(is_full, _FULL_COST_FACTOR, 1)
-    costs[(graph.is_unleased & is_full) | graph.is_avoided], costs[trunk] = np.inf, np.inf
-    trees, rows = editor.solve_unrestricted_trees(costs, batch, 0)[0], []
-    is_complete = ~(batch.is_terminal & (batch.trees != NO_ARC) & (trees == NO_ARC)).any(axis=1)
-    move_counts = np.count_nonzero(trees != batch.trees, axis=1)
-    for row in np.argsort(move_counts / rates_kbps, kind="stable").tolist():
-        if (
-            excess_kbps > 0
-            and is_complete[row]
-            and _claim_rate(free_kbps, batch.trees[row], trees[row], rates_kbps[row])
-        ):
-            rows.append(row)
-            excess_kbps -= rates_kbps[row]
-    return trees, rows if excess_kbps <= 0 else []
+    """Return trees without `trunk`, and the rows of them that fit `free_kbps` and remove up to `excess_kbps`.
+
+    Each pass avoids the trunks that the earlier ones have filled. The first pass without a move allows deeper trees.
+    """
+    rates_kbps, trees, rows = network.state.channels["rate_kbps"][batch.channels], batch.trees.copy(), list[int]()
+    plain_costs, is_pending, has_detour = graph.update_costs(), np.ones(len(trees), np.bool_), False
+    for _ in range(_MAX_PASS_COUNT):
+        if excess_kbps <= 0 or not is_pending.any():
+            break
+        is_full = free_kbps < _ADDED_RATE_FACTOR * min(excess_kbps, rates_kbps.max())
+        # A finite cost keeps the branches that the trees have on full trunks.
+        costs = plain_costs + is_full * FULL_COST_FACTOR * graph.price_scale
+        is_used = np.isin(np.arange(len(costs)), batch.trees[is_pending])
+        costs[(is_full & ~is_used) | graph.is_avoided], costs[trunk] = np.inf, np.inf
+        pending, old_count = batch.select_rows(is_pending), len(rows)
+        if has_detour:
+            detours_ms = graph.compute_lease_detours_ms(pending.channels, pending.bounds_ms)
+            pending.bounds_ms[:] += detours_ms * (pending.hop_margins_ms > 0)
+        trees[is_pending] = editor.solve_unrestricted_trees(costs, pending, 0)[0]
+        is_complete = ~(batch.is_terminal & (batch.trees != NO_ARC) & (trees == NO_ARC)).any(axis=1)
+        order = np.argsort(np.count_nonzero(trees != batch.trees, axis=1) / rates_kbps, kind="stable")
+        for row in order[(is_pending & is_complete)[order]].tolist():
+            if excess_kbps > 0 and _claim_rate(free_kbps, batch.trees[row], trees[row], rates_kbps[row]):
+                rows.append(row)
+                excess_kbps, is_pending[row] = excess_kbps - rates_kbps[row], False
+        if len(rows) == old_count:
+            if has_detour:
+                break
+            has_detour = True
+    return trees, rows
 
 
 def _claim_rate(free_kbps: Floats, old_tree: Tree, tree: Tree, rate_kbps: float) -> bool:

@@ -32,7 +32,7 @@ from relaytree.testbed.bill_model.snapshot import compute_first_plan
 from relaytree.testbed.video.settings import DEFAULT_STREAM_AGE_S, VideoSettings
 
 # Another day loads the trunks differently, and a running cluster also reserves for moves and for a growing audience.
-MARGIN_FACTOR = 1.18
+MARGIN_FACTOR = 1.1
 _MAX_PLAN_COUNT = 18  # In all passes over the peaks.
 # A further time is planned if a site receives, or an origin sends, this multiple of its rate at the planned ones.
 _MIN_PEAK_FACTOR, _EXAMINED_TIME_COUNT, _MAX_PEAK_COUNT = 1.05, 100, 6
@@ -194,11 +194,11 @@ class _OrderSearch:
         self._tariffs = Tariffs([replace(trunk, committed_mbps=0) for trunk in trunks])
         self._prices = np.array([trunk.price_per_mbps for trunk in trunks])
         self._capacities_kbps = np.array([1000 * trunk.capacity_mbps for trunk in trunks])
-        self._plan_count = 0
+        self._factor, self._plan_count = settings.growth_factor * MARGIN_FACTOR, 0
 
     def find_commitments(self, peaks: Sequence[_Peak]) -> _Commitments:
         """Return the cheaper of an order from nothing and of one that starts from the trunks of today's contract."""
-        best = self.raise_commitments(peaks, math.inf)
+        best = self._remove_redundant_trunks(peaks, self.raise_commitments(peaks, math.inf))
         is_contracted = np.array([trunk.committed_mbps > 0 for trunk in self._trunks], np.bool_)
         if is_contracted.any():
             kept = self.raise_commitments(peaks, max_cost := best.cost / (1 - _MIN_GAIN), is_contracted)
@@ -206,18 +206,35 @@ class _OrderSearch:
                 return kept
         return best
 
-    def raise_commitments(self, peaks: Sequence[_Peak], max_cost: float, is_preferred: Any = False) -> _Commitments:
-        """Return the commitments that hold every peak, or the first ones that cost more than `max_cost`."""
-        rates_kbps, factor = np.zeros(len(self._trunks)), self._settings.growth_factor * MARGIN_FACTOR
+    def _remove_redundant_trunks(self, peaks: Sequence[_Peak], old: _Commitments) -> _Commitments:
+        """Keep only the largest trunk of each origin site where that holds all of its peaks, if the order costs less.
+
+        A plan divides an origin site's channels to avoid a larger size, which a later peak may require anyway.
+        """
+        sources, targets = np.array([trunk.sites for trunk in self._trunks], np.intp).reshape(-1, 2).T
+        rates_kbps = old.rates_kbps.copy()
+        for site in np.setdiff1d(sources[rates_kbps > 0], targets[rates_kbps > 0]):
+            trunks = np.flatnonzero(sources == site)
+            largest_trunk = trunks[rates_kbps[trunks].argmax()]
+            if self._factor * old.peak_kbps[trunks].sum() <= rates_kbps[largest_trunk]:
+                rates_kbps[trunks[trunks != largest_trunk]] = 0
+        if np.array_equal(rates_kbps, old.rates_kbps):
+            return old
+        trial = self.raise_commitments(peaks, old.cost, min_kbps=rates_kbps)
+        return trial if trial.cost < old.cost and trial[3:] <= old[3:] else old
+
+    def raise_commitments(
+        self, peaks: Sequence[_Peak], max_cost: float, is_preferred: Any = False, min_kbps: Floats | float = 0.0
+    ) -> _Commitments:
+        """Return commitments from `min_kbps` that hold every peak, or the first ones that cost more than `max_cost`."""
+        rates_kbps = np.zeros(len(self._trunks)) + min_kbps
         for _ in range(_MAX_PLAN_COUNT // len(peaks)):
             old_kbps, results = rates_kbps, []
             for peak in peaks:
                 # The least commitment makes the planner prefer a trunk.
                 planned_kbps = rates_kbps if rates_kbps.any() else rates_kbps + is_preferred
-                results.append(result := self._plan_peak(peak, planned_kbps, factor))
-                required_kbps = np.minimum(factor * self._compute_billed_kbps(result.plan), self._capacities_kbps)
-                required_kbps = self._tariffs.round_up(np.floor(required_kbps + 1e-3) * (sum_by_trunk(result.plan) > 0))
-                rates_kbps = np.maximum(rates_kbps, required_kbps)
+                results.append(result := self._plan_peak(peak, planned_kbps))
+                rates_kbps = np.maximum(rates_kbps, self._compute_required_kbps(result.plan))
                 if (cost := float(self._prices @ rates_kbps) / 1000) > max_cost:
                     return _Commitments(rates_kbps, rates_kbps, cost)
             if np.array_equal(old_kbps, rates_kbps):
@@ -230,8 +247,9 @@ class _OrderSearch:
             max(result.statistics.unprotected_pair_count for result in results),
         )
 
-    def _plan_peak(self, peak: _Peak, committed_kbps: Floats, factor: float) -> PlanResult:
-        """Traffic that is larger by `factor` is planned as leases that are smaller by it."""
+    def _plan_peak(self, peak: _Peak, committed_kbps: Floats) -> PlanResult:
+        """Traffic that is larger by the growth and the margin is planned as leases that are smaller by that factor."""
+        factor = self._factor
         self._plan_count += 1
         cost = self._prices @ committed_kbps / 1000
         self._report_progress(f"Planning the peaks: plan {self._plan_count}, with commitments of {cost:,.0f} per month")
@@ -248,6 +266,10 @@ class _OrderSearch:
         engine = PlanningEngine(create_empty_plan(replace(peak.topology, trunks=trunks)), self._settings.planner)
         return compute_first_plan(engine, peak.demand, peak.descriptors)
 
-    def _compute_billed_kbps(self, plan: Plan) -> Floats:
+    def _compute_required_kbps(self, plan: Plan) -> Floats:
+        """Return the commitments that correspond to the leases and reservations of a result of `_plan_peak`."""
         leased_kbps = {(source, target): rate_kbps for source, target, rate_kbps, _ in plan.leases.tolist()}
-        return np.maximum([leased_kbps.get(trunk.sites, 0.0) for trunk in self._trunks], sum_by_trunk(plan))
+        reserved_kbps = sum_by_trunk(plan)
+        billed_kbps = np.maximum([leased_kbps.get(trunk.sites, 0.0) for trunk in self._trunks], reserved_kbps)
+        required_kbps = np.minimum(self._factor * billed_kbps, self._capacities_kbps)
+        return self._tariffs.round_up(np.floor(required_kbps + 1e-3) * (reserved_kbps > 0))
