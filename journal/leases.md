@@ -59,12 +59,44 @@ linear one from 88%: 22 and 23 exceeded trunks in four plans, against 15.
 | 4, 5; 6 | 10% | 53,324 | 64,252 | 0.5%: early in the day |
 | 4, 5; 6 | 18% | 56,382 | 64,252 | 1.1%: one further origin trunk, from the first plan |
 
-With 18%, no lease changed during a third day, so that is the margin. It misses both aims in part: a third day within the commitments, and 20% below the
-baseline for days 4 and 5. Accepting a partial trim within the commitments removed neither further trunk, and was dropped; their cause is not known. With that
-change, the first plan of seed 7 fitted both orders. Each seed has other bitrates, so these days differ more than real ones. Planning a perturbed peak too is untried,
-as is teaching the search to split a site's traffic, which would lower the order.
+With 18%, no lease changed during a third day, but its first plan leased a further trunk. Accepting a partial trim, alone, removed neither.
+Each seed has other bitrates, so these days differ more than real ones.
 
 `simulate`, 600 s with every frame, on seeds that no constant was fitted to: 1.632, 1.660 and 1.626 at 1 Gbit/s, and 1.405, 1.403 and 1.393 at 10 Gbit/s.
+
+## Staying within an order
+
+A first plan routes before any headroom is sized, so about ten commitments start up to 26% overfilled. Tracing each trunk that was opened showed two buyers:
+
+| day | buyer | remedy |
+| --- | --- | --- |
+| 3 | The first full sizing found a trunk at 101% of its capacity, and moved a standby subtree to an unleased trunk. The trim that would have freed it came next. | Size without relief and trim first. |
+| 6 | The trim solved once, required the whole excess to fit, and bought a trunk when it did not. | Passes that avoid the trunks just filled, partial moves toward a commitment, and purchases last. |
+
+The remedies were measured together. The unchanged orders then held both first plans. The trim also took the next size of a slightly exceeded trunk
+as free, and refilled an origin's trunk that it had just relieved. The first plan at 1 Gbit/s takes 10.5 s instead of about 9, and seed 12 keeps its 1.660.
+
+| change, cumulative | days 4, 5 (peaks: 64,252) | days 1, 2 (88,532) | time |
+| --- | ---: | ---: | ---: |
+| before | 56,382 | 53,321 | 23 to 35 s |
+| the new trim, at 18% | 53,809 | not run | 39 s |
+| a margin of 10% | 49,943 | 51,977 | 48 to 52 s |
+| no refilling, and an origin's redundant trunks removed | 51,434 | 48,737 | 63 to 66 s |
+
+In the last row, the removal alone gave 52,301 to 51,434 for days 4 and 5, and nothing for 1 and 2. The rest is noise: any change leads to other trunks.
+At 10%, day 6 stayed within the order of 49,943 for 600 s, and 12 first plans of other days fitted the last row's orders.
+
+On unseen seeds, days 23 and 33 stayed within their orders, with every pair served and protected (600 s, without frames). The savings are 17.5% and 24.3%, and
+19.95% for days 4 and 5, so the aim of 20% is not met in general. The baseline itself varies from 55,367 (days 24 and 25) to 88,532.
+
+| tried and dropped | result |
+| --- | --- |
+| Lower one commitment by a size and plan again, for 24 plans, at a margin of 14% | 51,355 to 50,998 (0.7%); 99 s in all. Most trials bought the same size back. |
+| The cheapest of 6 first plans with prices perturbed by 3%, days 24 and 25 | Starts of 45,900 to 51,000, but the later plans raised the best one to 49,885, 10% below the baseline; 268 s. |
+| The same at a margin of 5% | 44,422 raised to 47,878, 13.5% below; 244 s. No third day was run. |
+
+So the largest loss there is the 8 to 9% that later plans add: they route from scratch, do not find the first plan's packing, and each raise stays.
+Untried: starting each peak from the previous plan's routes, and a search that can divide an origin's traffic between two entry sites.
 
 ## The bound
 
