@@ -75,6 +75,7 @@ A first plan routes before any headroom is sized, so about ten commitments start
 
 The remedies were measured together. The unchanged orders then held both first plans. The trim also took the next size of a slightly exceeded trunk
 as free, and refilled an origin's trunk that it had just relieved. The first plan at 1 Gbit/s takes 10.5 s instead of about 9, and seed 12 keeps its 1.660.
+At 10 Gbit/s, seed 11 keeps its 1.405 (without frames).
 
 | change, cumulative | days 4, 5 (peaks: 64,252) | days 1, 2 (88,532) | time |
 | --- | ---: | ---: | ---: |
@@ -97,6 +98,11 @@ On unseen seeds, days 23 and 33 stayed within their orders, with every pair serv
 
 So the largest loss there is the 8 to 9% that later plans add: they route from scratch, do not find the first plan's packing, and each raise stays.
 Untried: starting each peak from the previous plan's routes, and a search that can divide an origin's traffic between two entry sites.
+
+## Plans without lease columns
+
+b115fcf0 precedes the lease code, and d20cbc36 has the leases, their bill and their routing. For 70 s of demand with seed 41, both gave identical links and routes in every epoch of curlew-300
+and curlew. Curlew's first plan took 2.97 to 3.04 CPU seconds before and 2.90 to 3.22 after, and its later epochs 4.27 to 4.57 and 3.97 to 4.44 (three runs each, not alternated).
 
 ## The bound
 
