@@ -56,7 +56,9 @@ class Connection:
     __slots__ = (
         "_is_closing",
         "_is_read_deferred",
+        "_is_read_pending",
         "_is_reset_on_close",
+        "_is_watched",
         "_listener",
         "_loop",
         "_read_size_bytes",
@@ -92,17 +94,19 @@ class Connection:
         self._segments: list[Segment] = []
         self._read_size_bytes = 0
         self._is_closing = self._is_read_deferred = self._is_reset_on_close = False
+        self._is_read_pending = False  # From `handle_readable` until `read_data`.
+        self._is_watched = False  # The event loop has a reader for the socket.
         self.resume_reading()
 
     def resume_reading(self) -> None:
         """Open the next read window, once the client has read the responses to its earlier requests."""
         self._read_size_bytes, self._is_read_deferred = 0, self.is_blocked
         if not self.is_blocked:
-            self._loop.add_reader(self.descriptor, self._handle_readable)
+            self._set_watched(True)
 
     def read_data(self) -> bytes:
         """Return plaintext, or nothing. Close the connection at its end."""
-        output = b""
+        output, self._is_read_pending = b"", False
         try:
             if not (data := self._socket.recv(READ_WINDOW_BYTES)):
                 self.abort()
@@ -118,8 +122,7 @@ class Connection:
         if output:
             self.send_encrypted(output)
         self._read_size_bytes += len(data)
-        if self._read_size_bytes < READ_WINDOW_BYTES and self.descriptor >= 0:
-            self._loop.add_reader(self.descriptor, self._handle_readable)
+        self._set_watched(self._read_size_bytes < READ_WINDOW_BYTES and self.descriptor >= 0)
         return data
 
     @property
@@ -193,7 +196,7 @@ class Connection:
 
     def abort(self) -> None:
         if self.descriptor >= 0:
-            self._loop.remove_reader(self.descriptor)
+            self._set_watched(False)
             self._loop.remove_writer(self.descriptor)
             self._socket.close()
             self.descriptor, self.is_blocked = -1, True
@@ -207,9 +210,20 @@ class Connection:
         if self._tls is not None and not self._is_reset_on_close:
             self.send_encrypted(self._tls.encrypt_final_alert())
 
+    def _set_watched(self, is_watched: bool) -> None:
+        if is_watched and not self._is_watched:
+            self._loop.add_reader(self.descriptor, self._handle_readable)
+        elif self._is_watched and not is_watched:
+            self._loop.remove_reader(self.descriptor)
+        self._is_watched = is_watched
+
     def _handle_readable(self) -> None:
-        self._loop.remove_reader(self.descriptor)
-        self._listener.handle_readable(self)
+        """The reader stays unless the read is late, because replacing it would cost more than the read."""
+        if self._is_read_pending:
+            self._set_watched(False)
+        else:
+            self._is_read_pending = True
+            self._listener.handle_readable(self)
 
     def _handle_writable(self) -> None:
         self._loop.remove_writer(self.descriptor)

@@ -26,7 +26,7 @@ class TlsSession:
         self._secrets: dict[bytes, bytes] = {}
         self._connection.set_app_data(self._secrets)
         (self._connection.set_accept_state if is_server else self._connection.set_connect_state)()
-        self.is_established = self._has_tried_takeover = False
+        self.is_established = self._has_tried_takeover = self._has_info_callback = False
         self.sending_key: TrafficKey | None = None  # Callers may seal records with it instead of `encrypt_segment`.
         self._record_count, self._last_record = 0, b""  # Of the output under the traffic key.
 
@@ -53,8 +53,9 @@ class TlsSession:
     def decrypt_data(self, data: bytes) -> tuple[bytes, bytes]:
         """Return the plaintext and the bytes to send. `data` may also belong to the handshake."""
         plaintext = output = b""
-        if self.sending_key is not None:
+        if self.sending_key is not None and not self._has_info_callback:  # Most streams never get further input.
             self._connection.set_info_callback(functools.partial(_answer_key_update, self.sending_key))
+            self._has_info_callback = True
         if self.is_established:
             self._connection.bio_write(data)
         else:
