@@ -49,7 +49,7 @@ at a 30 s horizon. Both served 100.0% of the joins in the outage. At a 5 s horiz
   a wait. It pays only if the planner majority is lost during a broad surge, and it is charged in every surge. A known
   surge can be reserved as an audience event. Reconsider it if outages at peak times turn out to matter.
 
-[K17](K17-join-headroom-is-short.md) later added each site's pooled growth.
+[K17](bugs/K17-join-headroom-is-short.md) later added each site's pooled growth.
 
 ## Wrong guesses
 

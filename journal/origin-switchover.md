@@ -3,8 +3,8 @@
 ## Problem
 
 In 5a5796e one epoch stopped the old origin, and a second one started its successor. The viewers waited for the second, so its latency
-was their pause. A slow one gave a late GOP ([K24](K24-late-gop-after-handover.md)), a longer pause ([DF6](DF6-handover-pause-after-slow-epoch.md)) or a gap
-([DA3](DA3-slow-disks-cause-a-gap-in-a-drain.md)), and a lost majority stopped the channel ([B5](B5-interrupted-handover.md)). Deferrals, keyframe polls,
+was their pause. A slow one gave a late GOP ([K24](bugs/K24-late-gop-after-handover.md)), a longer pause ([DF6](bugs/DF6-handover-pause-after-slow-epoch.md)) or a gap
+([DA3](bugs/DA3-slow-disks-cause-a-gap-in-a-drain.md)), and a lost majority stopped the channel ([B5](bugs/B5-interrupted-handover.md)). Deferrals, keyframe polls,
 cancellations and fences each moved one threshold. SIGTERM did not use the handover at all.
 
 ## Options
@@ -99,11 +99,11 @@ The interrupted viewers cannot wait for a keyframe, and the others get no marker
 as a backup encoder does. That GOP is late, by 1.5 s in one seed (SW2). A resume from before the change gets 503 for up to 3 s, where the failover gave it the marker.
 
 In seed 208, an origin's crash ended a stream. Its repair passed a relay that had stalled a second earlier, and the edge blamed the failover's skipped numbers on that slow path.
-A hole that spans a change of the numbering epoch now always gives the marker. [DM3](DM3-failover-to-a-recently-paused-origin.md) had the same cause.
+A hole that spans a change of the numbering epoch now always gives the marker. [DM3](bugs/DM3-failover-to-a-recently-paused-origin.md) had the same cause.
 
 ## A safe origin
 
-[CC3](CC3-safe-origin-serves-next-broadcast.md) closed single channels, by five rules, and left a standby publisher able to take over. Now `drain` closes the whole origin before it
+[CC3](bugs/CC3-safe-origin-serves-next-broadcast.md) closed single channels, by five rules, and left a standby publisher able to take over. Now `drain` closes the whole origin before it
 answers, until `undrain`. The cost: the channel has no backup meanwhile, even if the drained origin still runs.
 
 ## Costs and limits

@@ -9,7 +9,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 IDLE_SCHEDULING_DELAY_MS = 8.0
-# An edge also receives the frame from a link. See journal/T4-delay-margin-refuses-feasible-pair.md.
+# An edge also receives the frame from a link. See journal/bugs/T4-delay-margin-refuses-feasible-pair.md.
 RECEIVE_DELAY_MS = 2.0
 _DELAY_MS_PER_CORE = 9.0  # Of the relay process, whose tick grows with its load.
 _DELAY_MS_PER_CHILD = 0.015

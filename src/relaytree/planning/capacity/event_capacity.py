@@ -1,7 +1,7 @@
 """Keeps the capacity of confirmed audience events from viewers who join before they start.
 
 A viewer may stay indefinitely, and an event never ends one. So as soon as joins could take what the events require,
-their reservations begin *early*, before the lead time. See journal/D13-joins-take-event-capacity.md.
+their reservations begin *early*, before the lead time. See journal/bugs/D13-joins-take-event-capacity.md.
 """
 
 from collections.abc import Callable

@@ -1,4 +1,7 @@
-"""The sustained growth of each site's demand, which `Forecast` omits. See journal/K17-join-headroom-is-short.md."""
+"""The sustained growth of each site's demand, which `Forecast` omits.
+
+See journal/bugs/K17-join-headroom-is-short.md.
+"""
 
 from bisect import bisect_right
 

@@ -3,7 +3,7 @@
 These are the cuts of trunks on long cycles, and the failures of edges that also interrupt a backup path.
 Each site whose standby path avoids the failure keeps it, and the others attach by the fastest path. No route names a
 bypass: a node whose parents fail asks the sources of its other links with failure spare.
-See journal/R2-cut-with-long-trunks.md.
+See journal/bugs/R2-cut-with-long-trunks.md.
 """
 
 import math

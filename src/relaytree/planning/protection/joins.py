@@ -54,7 +54,7 @@ _SITES_PER_BLOCK = 64
 # Joins are summed in this many groups of channels, so that rounding does not depend on the number of threads or steps.
 _JOIN_GROUP_COUNT = 8
 # A join that needs an epoch crosses its path up to ten times, so beyond this delay the answer would take over 1.65 s.
-# Such a site has standing headroom for a burst of this many viewers. See journal/R3-distant-joins-are-refused.md.
+# Such a site has standing headroom for a burst of this many viewers. See journal/bugs/R3-distant-joins-are-refused.md.
 _MAX_EPOCH_JOIN_DELAY_MS, _DISTANT_ARRIVAL_COUNT = 160.0, 32
 
 _WORST_JOINS_DTYPE = create_dtype(rate_kbps="f8", total="f8", density="f8")

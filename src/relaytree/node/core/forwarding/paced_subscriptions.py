@@ -1,4 +1,4 @@
-"""A catch-up at the rate of each link. See journal/Q1-full-link-delays-all-viewers.md.
+"""A catch-up at the rate of each link. See journal/bugs/Q1-full-link-delays-all-viewers.md.
 
 The origin sends a backlog as fast as the widest path to a viewer allows. Meanwhile every subscription has a
 `PacedQueue`, which gets the channel's mean rate and the tokens that the link's other channels do not need. So frames

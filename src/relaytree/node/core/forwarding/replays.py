@@ -14,7 +14,7 @@ from relaytree.node.timing import MIN_RETRY_DELAY_S, RECOVERY_BOUND_S, REPAIR_DU
 
 MAX_RANGE_LENGTH = 4096  # Exceeds the frames of a replay buffer, and bounds the work for one request.
 # The waits of live frames add up over the hops of a path. A deferral therefore ends earlier by this multiple of the
-# path's delay beyond the second value. See journal/R2-cut-with-long-trunks.md.
+# path's delay beyond the second value. See journal/bugs/R2-cut-with-long-trunks.md.
 _DEFERRAL_REDUCTION_FACTOR, _SHORT_PATH_DELAY_S = 1.5, 0.1
 
 

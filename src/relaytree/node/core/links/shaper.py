@@ -41,7 +41,7 @@ BURST_MARGIN_BYTES = 512
 UNSENT_DURATION_S = 0.01
 MIN_UNSENT_BYTES = 16384
 # Low-priority frames leave the tokens for the channels' bursts and for jitter, but may take this top part. It grows
-# with the interval between two flushes, up to `JITTER_DURATION_S`. See journal/RS1-replay-on-a-busy-sender.md.
+# with the interval between two flushes, up to `JITTER_DURATION_S`. See journal/bugs/RS1-replay-on-a-busy-sender.md.
 SPARE_DURATION_S = 0.015
 SPARE_BYTES = 8192
 JITTER_DURATION_S = 0.1

@@ -1,7 +1,7 @@
 """Whether a gateway's lagging link shares its bottleneck with the standby's link from the same site.
 
 Only a move shows that. If the link still has a queue, and loses the rate that the moved channels take, the trunk is
-full and further moves gain nothing. See journal/D5-ring-has-no-alternative.md.
+full and further moves gain nothing. See journal/bugs/D5-ring-has-no-alternative.md.
 """
 
 from dataclasses import dataclass

@@ -9,4 +9,4 @@
 - **Limit.** A publisher that already stands by at the drained origin when the active one disconnects still takes over. That cannot be told from an encoder's fault.
 - **Test.** `test_safe_origin_serves_no_channel_that_starts_again` in `tests/end_to_end/test_drained_origin_reuse.py`.
 
-**Closed** by [a change of origin without an epoch in its pause](origin-switchover.md).
+**Closed** by [a change of origin without an epoch in its pause](../origin-switchover.md).

@@ -13,10 +13,10 @@ stops before a later keyframe (`handover_deferrals`). It does not stop without a
 drain instead of 1.0 s, and at most 1.35 s. A longer lead for all handovers was undone ([Q3](Q3-handover-pause-grew.md)).
 
 **Open.** The second epoch lies in the pause. If it takes over about 0.5 s and 0.3 s longer than the first, or over about 0.95 s, it misses the keyframe.
-A scene cut in the pause has the same effect. Then only a replay or a stall of over 2 s is possible, and the stall was [measured and rejected](origin-failover.md).
+A scene cut in the pause has the same effect. Then only a replay or a stall of over 2 s is possible, and the stall was [measured and rejected](../origin-failover.md).
 A full fix needs the trees of both origins at once. Origins that cannot reach each other, or one of release 679ea37, defer nothing.
 
 **Tests.** `tests/end_to_end/test_handover_with_slow_epochs.py`, `tests/node/forwarding/test_handover_deferrals.py`, and
 `tests/node/ingest/test_origin_readiness.py::test_handover_*`, with the open part as an expected failure.
 
-**Closed** by [a change of origin without an epoch in its pause](origin-switchover.md).
+**Closed** by [a change of origin without an epoch in its pause](../origin-switchover.md).

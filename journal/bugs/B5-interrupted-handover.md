@@ -29,4 +29,4 @@ An origin that cannot reach its successor cannot tell a lost epoch from one that
 
 **Tests.** `tests/node/forwarding/test_handover_cancellation.py`, and `test_drain_outlasts_a_planner_outage_during_its_handover` in `tests/end_to_end/test_origin_changes.py`.
 
-**Closed** by [a change of origin without an epoch in its pause](origin-switchover.md).
+**Closed** by [a change of origin without an epoch in its pause](../origin-switchover.md).

@@ -12,4 +12,4 @@ on a slow path into `end`, also the one that a failover always has.
 
 **Test.** An expected failure in `tests/end_to_end/test_idle_successor_faults.py`.
 
-**Closed** by [a change of origin without an epoch in its pause](origin-switchover.md).
+**Closed** by [a change of origin without an epoch in its pause](../origin-switchover.md).

@@ -55,4 +55,4 @@ The table has the time from the heal until 95% of the frames were live, with the
 
 **Tests.** `tests/controller/test_saturated_nodes.py`, `tests/node/core/test_retry_budget.py`.
 
-The partial fix was replaced by [the shortage rule](shortage-rule.md).
+The partial fix was replaced by [the shortage rule](../shortage-rule.md).

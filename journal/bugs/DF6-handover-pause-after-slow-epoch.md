@@ -5,4 +5,4 @@
 - **Not fixed.** A shorter pause misses the keyframe, which is K24's late GOP. Avoiding both needs the trees of both origins at once, which was not attempted.
 - **Test.** `test_pause_after_a_slow_first_epoch_*` in `tests/node/forwarding/test_handover_deferrals.py`, an expected failure.
 
-**Closed** by [a change of origin without an epoch in its pause](origin-switchover.md).
+**Closed** by [a change of origin without an epoch in its pause](../origin-switchover.md).

@@ -19,4 +19,4 @@ A fix needs one of B5's designs, or a handover without an epoch in its pause.
 
 **Test.** `test_slow_epoch_of_a_working_leader_causes_no_gap` in `tests/node/forwarding/test_handover_cancellation.py`, an expected failure.
 
-**Closed** by [a change of origin without an epoch in its pause](origin-switchover.md).
+**Closed** by [a change of origin without an epoch in its pause](../origin-switchover.md).

@@ -9,6 +9,6 @@ A variable stream's envelope let several seconds pass at once.
 as fast as declared cannot use the envelope's allowance for a scene. An idle channel's keepalives measure the spare rate in advance.
 
 **Cost.** In the reproducer, 14 of the stalled channel's 660 frames are late, and none of the others'. A 2 Mbit/s channel that stalls
-for 0.5 s on a full 25 Mbit/s trunk has a p99 of 204 ms (36 ms in [publisher-policing.md](publisher-policing.md)).
+for 0.5 s on a full 25 Mbit/s trunk has a p99 of 204 ms (36 ms in [publisher-policing.md](../publisher-policing.md)).
 
 **Test.** `test_pacing.py::test_stall_loses_no_frame_and_delays_no_other_channel`.

@@ -18,5 +18,5 @@ is in `test_known_limits.py`
 
 **Bursts of HTTPS clients:** `python -m benchmarks.edge steps --step-viewers 2100 --steps 2 --cores N`, once each, with 0.1% steal. The last
 answers of the two bursts came after 3.5 and 4.6 s on one core, and after 3.3 and 4.0 s on two. On one core, 237 streams of the second burst
-started and were then ended. A refusal needs the same handshake as a stream, and those take [3 s of CPU time](viewer-capacity.md).
+started and were then ended. A refusal needs the same handshake as a stream, and those take [3 s of CPU time](../viewer-capacity.md).
 So no fix exists on one core; on two, one may.
