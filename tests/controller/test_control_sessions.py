@@ -35,7 +35,7 @@ class ScriptedConnection:
         raise ConnectionResetError
 
     def has_recent_data(self, _max_age_s: float) -> bool:
-        return False
+        return self._network.is_sending_snapshot
 
     def close(self) -> None:
         self._messages.put_nowait(None)
@@ -49,6 +49,7 @@ class Network:
         self.silent_sites: set[str] = set()
         self.leaderless_sites: set[str] = set()
         self.delay_s = 0.0
+        self.node_count, self.is_sending_snapshot = 10, False
         self.resume_times_s: dict[str, float] = {}  # By the site of a paused frontend.
         self.attempt_counts: Counter[str] = Counter()
         self.tunnel_request_count = 0
@@ -75,7 +76,7 @@ class Network:
         pass
 
     def get_node_count(self) -> int:
-        return 10
+        return self.node_count
 
     def get_sites_with_leader(self) -> set[str]:
         sites = {session.connection.site for session in self.pool.get_sessions() if session.has_leader}
@@ -89,8 +90,9 @@ class Network:
 
 
 @asynccontextmanager
-async def run_network(name: str = "node", handshake_duration_s: float = 0):
+async def run_network(name: str = "node", handshake_duration_s: float = 0, node_count: int = 10):
     network = Network(name, handshake_duration_s)
+    network.node_count = node_count
     async with asyncio.TaskGroup() as group:
         tasks = [group.create_task(network.pool.run()), group.create_task(network.send_requests())]
         await wait_until(lambda: len(network.get_sites_with_leader()) >= (1 if handshake_duration_s else 2))
@@ -136,6 +138,16 @@ async def test_starting_node_outlasts_a_queue_of_handshakes(monkeypatch):
     monkeypatch.setattr(control_sessions, "LONG_TIMEOUT_S", 0.1)
     async with run_network(handshake_duration_s=0.3) as network:
         assert network.attempt_counts.total() <= 6
+
+
+async def test_starting_node_opens_no_further_route_until_its_slow_snapshot_stops():
+    async with run_network(node_count=0) as network:
+        network.is_sending_snapshot, network.delay_s = True, 60
+        route_counts = network.tunnel_request_count, network.attempt_counts.total()
+        await asyncio.sleep(1.5)
+        assert (network.tunnel_request_count, network.attempt_counts.total()) == route_counts
+        network.is_sending_snapshot = False
+        await wait_until(lambda: network.tunnel_request_count > route_counts[0])
 
 
 async def test_growing_response_times_cause_no_reconnection():

@@ -212,7 +212,7 @@ class SessionPool:
             await asyncio.sleep(delay_s)
             if self._has_epoch.is_set():
                 return
-            if endpoint not in self._endpoints and not self.has_responsive_leader():
+            if endpoint not in self._endpoints and not (self.has_responsive_leader() or self._is_loading_snapshot()):
                 delay_s = min(2 * delay_s, MAX_RETRY_DELAY_S)
                 with suppress(OSError):
                     session = Session(await self._connect(endpoint, MAX_CONNECT_TIMEOUT_S), endpoint)
@@ -238,11 +238,22 @@ class SessionPool:
             for tunnel in self._tunnels:
                 tunnel.connection.close()
         has_route = any(each.has_leader for each in answering if each in direct or isinstance(each.route, Neighbor))
-        is_required = not has_route and (bool(self._failed_slots) or answering != sessions)
+        has_failed_path = bool(self._failed_slots) or answering != sessions
+        is_required = not has_route and has_failed_path and not self._is_loading_snapshot()
         was_cut_off, self._is_cut_off = self._is_cut_off, not direct
         (self._is_tunnel_required.set if is_required else self._is_tunnel_required.clear)()
         if self._opening_task is not None and (not is_required or (self._is_cut_off and not was_cut_off)):
             self._opening_task.cancel()
+
+    def _is_loading_snapshot(self) -> bool:
+        """Return whether the first epoch is arriving, which delays the acknowledgements on a slow path.
+
+        A further route would cancel that transfer, because a frontend keeps one session per node.
+        """
+        return not self._has_epoch.is_set() and any(
+            session.has_leader and session.request_times_s and session.connection.has_recent_data(REPORT_INTERVAL_S)
+            for session in self.get_sessions()
+        )
 
     def _is_answering(self, session: Session) -> bool:
         """A stricter `_is_responsive`. Asking for a tunnel can start early, because it closes no connection."""
