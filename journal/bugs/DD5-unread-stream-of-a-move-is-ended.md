@@ -1,6 +1,6 @@
 # DD5: the unread stream of a move was ended, and its consumer got a gap
 
-- **Found by** an independent tester (a model), on real processes, in the fix of [CB2](../CB2-move-gives-lagging-consumer-a-gap.md).
+- **Found by** an independent tester (a model), on real processes, in the fix of [CF4](CF4-move-gives-lagging-consumer-a-gap.md).
 - **Symptom.** A consumer of `follow_channel` that played a 3 Mbit/s channel about 5 s behind lost its whole lag after a drain, in 15 of 16 moves.
 - **Cause.** The client left the new stream unread while the old one covered its gap. The new edge ended it with `slow_viewer`, and the client still switched to it.
 - **Fix.** The client reads the new stream into memory at once. After the switch, that buffer is limited to its size at the switch, which is the consumer's lag.
