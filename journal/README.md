@@ -133,6 +133,7 @@ at that time, so a later entry can replace its mechanism or its figures. The [ma
 - [Random faults on real processes](random-faults.md)
 - [What the first live runs of curlew-300 found](first-live-runs.md)
 - [The cluster on many machines](many-machines.md)
+- [The whole network on many machines](whole-network-on-many-machines.md)
 
 ## Bugs
 

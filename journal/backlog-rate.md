@@ -2,7 +2,7 @@
 
 **Problem.** Temporary rate was limited to 30% of the bill, with exceptions for small clusters, scene headroom and lost trunks. An origin also asked for
 at most 8 times a channel's envelope. So a stalled publisher's backlog was late (B4), or ended its streams (DJ1), on empty trunks. The promises permit
-lateness only if free capacity cannot carry the backlog in time. Neither limit is the customer's.
+lateness only if free capacity cannot carry the backlog in time. Neither limit is part of them.
 
 **Method.** The chain of `tests/planning/test_publisher_stalls.py`: four trunks of 15 ms and 10 Gbit/s, channels of 4 Mbit/s, node cores and the planning engine
 on a virtual clock. Each cell has the worst delay in seconds, the extra cost in seconds of the standing bill, and the peak bill over the standing bill.

@@ -541,7 +541,7 @@ other work ran on the same cores. No valid run violated order, payload, numberin
 
 ### Changes to tests
 
-The same model read this round's changes to existing tests and to the project's checker.
+The same model read the recent changes to existing tests and to the project's checker.
 
 | change | assessment |
 | --- | --- |

@@ -50,7 +50,7 @@ missed. A profile showed the rounds of capacity negotiation instead.
 
 ## A second trial
 
-Another model that had written none of the code repeated the trial from a fresh clone: the demo, a hand-written network
+Another model that had written none of the code repeated the trial from a fresh clone: the demo, a network of its own
 of 6 nodes as 12 separate processes with both kinds of TLS, and every operator command. Two ffmpeg players decoded
 consecutive pictures without a warning through three drains, a relay's SIGKILL, an `apply`, and in a second run through
 `renew` and a rolling restart. VLC 3.0.24 played the first minute over HTTPS with no demuxer or decoder error.

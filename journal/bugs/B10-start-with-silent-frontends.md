@@ -1,7 +1,7 @@
 # B10: a restarted edge ignored the frontend of its own site
 
 - **Found by** an independent tester (a model).
-- **Symptom.** A restarted edge needed 5.1 s to serve if only the frontend of its own site worked (ORDER-9).
+- **Symptom.** A restarted edge needed 5.1 s to serve if only the frontend of its own site worked.
 - **Cause.** Both connection attempts prefer other sites and wait for their 5 s timeout, and tunnel requests exclude the node's own site.
 - **Fix.** A starting node that has reached no leader after 0.1 s also connects to a frontend of its own site. That session ends once a preferred
   frontend reaches the leader. On a local cluster, the edge was ready after 0.2 s instead of 5.1 s.

@@ -2,7 +2,7 @@
 
 - **Found by** an independent tester (a model).
 - **Symptom.** The backup origin was isolated, and 2.5 or 5 s later the main publisher stalled for 0.9 s. The channel moved there and back: 4 to 6 of 6
-  streams ended, and 66 frames were lost (ORDER-4, ORDER-7, PUB-13).
+  streams ended, and 66 frames were lost.
 - **Cause.** No child suspects an idle origin, so it is lost only after about 7 s. Until then, its last report counted as a publisher that stands by.
 - **Fix.** The leader pings both origins of each channel with a `backup_origin` (`successor_checks`). While a ping is overdue, a silent channel does not move to that origin.
 - **Rejected.** The active origin's own view of its peer: two origins that cannot reach each other must still fail over. An acceptance, as in a handover, adds an epoch to each failover.

@@ -2,7 +2,7 @@
 
 - **Found by** an independent tester (a model).
 - **Symptom.** `drain` of the origin, 0.5 to 2.5 s after a cut of the backup origin's only trunk to one site, exited 0. The channel then failed back with a gap
-  for every viewer, or that site's streams ended if the origin had been stopped (OPS-4, PUB-14, ORDER-4).
+  for every viewer, or that site's streams ended if the origin had been stopped.
 - **Cause.** An idle trunk is lost about 5 s after its cut, and the successor's routes were tried only in the plan. `drain` did not look at the edges.
 - **Fix.** The trial of an offer yields the idle trunks of the successor's trees, which the leader probes until the handover ends (`successor_checks`). An acceptance
   counts only while they pass, and a probe that fails later returns the channel to its origin without a gap. `drain` also waits until each admitted

@@ -2,7 +2,7 @@
 
 - **Found by** an independent tester (a model), on real processes.
 - **Symptom.** After `apply` named a new `origin`, a pause of the old one for 1.2 s, or a stall of its publisher, moved the channel. The only publisher got 409
-  `wrong_node`, and viewers got no further frame (PUB-14, ORDER-9).
+  `wrong_node`, and viewers got no further frame.
 - **Cause.** A publisher that was 0.7 s late, or whose origin was lost, counted as absent. A replaced origin is never selected again.
 - **Fix.** Origins report `stalled_channels`. A replaced origin keeps its channel while its latest report has a publisher, until the new origin has one.
 - **Cost.** An optional field of the report. If the old origin never returns, the new one's publisher starts with a failover.

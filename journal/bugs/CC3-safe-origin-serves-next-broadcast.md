@@ -1,7 +1,7 @@
 # CC3: an origin that was safe to stop served a channel's next broadcast
 
 - **Found by** an independent tester (a model), on real processes.
-- **Symptom.** After a drain, one broadcast ran at the backup origin and ended. A later publisher at the drained origin was then served (OPS-4).
+- **Symptom.** After a drain, one broadcast ran at the backup origin and ended. A later publisher at the drained origin was then served.
   The same happened to a channel that the drain had handed over.
 - **Cause.** `is_closed` ends when the channel starts, and only `drain` and `apply` set it.
 - **Fix.** The planner closes a channel whenever no origin has a publisher of it, and only its inactive origin is drained.

@@ -2,7 +2,7 @@
 
 - **Found by** an independent tester (a model), on real processes. It is a regression of the fix of [CA2](CA2-one-uplink-makes-trunks-lost.md).
 - **Symptom.** Two of a site's three 15 ms trunks were cut, and one of its edges kept a frontend. The second trunk was lost after 1.0 to 1.8 s instead of
-  0.7 s, and streams ended in 2 of 4 runs (ORDER-7).
+  0.7 s, and streams ended in 2 of 4 runs.
 - **Cause.** The other edges opened tunnels through that edge, and so reported nothing. The first repair could then use the second cut trunk.
 - **Fix.** Such a node reports if a neighbor in another site answers its ping, and its tunnel ends in no silent site. In 5 runs, both trunks were then lost
   within 0.74 s and no stream ended. The case of CA2 passed 2 of 2.

@@ -1,7 +1,7 @@
 # CJ2: two simultaneous cuts of long trunks end streams (open)
 
 - **Found by** an independent tester (a model), on real processes.
-- **Symptom.** The two cheapest of a site's three 45 ms trunks were cut together. Streams ended in 6 of 8 cuts, and had frames again after 2.2 s (ORDER-7).
+- **Symptom.** The two cheapest of a site's three 45 ms trunks were cut together. Streams ended in 6 of 8 cuts, and had frames again after 2.2 s.
 - **Cause.** The probes of a detour start 0.1 s and two round trips after those of the suspected trunk. The verdicts came after about 1.25 and 1.55 s, and the
   second leaves no time for an epoch and a new link.
 - **Attempts, not kept.** Behind a trunk of over 25 ms, the detour's probes started once the suspect had answered its ping. Both streams then survived

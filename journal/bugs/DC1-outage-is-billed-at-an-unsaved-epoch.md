@@ -1,7 +1,7 @@
 # DC1: a planner outage was billed at the rate of an epoch that was saved only after it
 
 - **Found by** an independent tester (a model), on real processes.
-- **Symptom.** Joins in the outage's first second made its bill 10 times as high (QUORUM-1, OPS-15).
+- **Symptom.** Joins in the outage's first second made its bill 10 times as high.
 - **Cause.** An epoch was charged from its proposal.
 - **First fix, now deleted.** A leader that saves an epoch over 2 s after its proposal records that delay and the previous links in the next entry. For an earlier term's entry it
   does so only if the proposer's vote says that it was not saved, because a replica can also learn late of an epoch that was in force.

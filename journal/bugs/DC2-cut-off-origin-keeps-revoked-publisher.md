@@ -1,7 +1,7 @@
 # DC2: an origin kept a publisher whose token was revoked while it was cut off
 
 - **Found by** an independent tester (a model), on real processes.
-- **Symptom.** That publisher began after the revocation, and was broadcast indefinitely after the heal. The valid token got 401 meanwhile (SEC-5).
+- **Symptom.** That publisher began after the revocation, and was broadcast indefinitely after the heal. The valid token got 401 meanwhile.
 - **Cause.** A check against a stale epoch was final. Only edges had the answer of [L7](L7-isolated-edge-rejects-new-token.md).
 - **Fix.** If the origin lacks leader contact within 2 s of a request's start, it checks the token against the rotations that arrive until 2 s after the contact
   returns. An origin that reaches no leader and no target of its links answers an unknown token or channel with 503 `unreachable`.

@@ -1,7 +1,7 @@
 # DC4: `restore` stopped a live channel if its origin was drained in the backup
 
 - **Found by** an independent tester (a model), on real processes.
-- **Symptom.** All streams ended with `no_publisher` until a second `undrain` (OPS-20).
+- **Symptom.** All streams ended with `no_publisher` until a second `undrain`.
 - **Cause.** The restored plan closed a channel that had started after the lost `undrain`.
 - **Fix.** A report of a lost epoch reopens the channels that are active and have a publisher at that origin. The drain stays in force, and is unsafe.
 - **Cost.** A publisher that really stood by there starts after such a loss.

@@ -1,7 +1,7 @@
 # DF1: a publisher that stood by at a safe origin took over without a fault
 
 - **Found by** a reading of the code for the limit of [CC3](CC3-safe-origin-serves-next-broadcast.md). The first case was then shown on real processes.
-- **Symptom.** After `drain` had exited 0, the first viewer of a channel was served from the drained origin, because only that one had a path to it (OPS-4).
+- **Symptom.** After `drain` had exited 0, the first viewer of a channel was served from the drained origin, because only that one had a path to it.
   `drain` also called an inactive origin safe while it had a channel's only publisher.
 - **Cause.** The failover that interrupts nobody ignored drains, and `drain` checked only the channels that were active at its target.
 - **Fix.** That failover selects a drained origin only in the epoch of a new loss. An origin with the only publisher of a channel that is not closed is unsafe.

@@ -1,7 +1,7 @@
 # G12: drained origin serves added channel
 
 - **Found by** an independent tester (a model).
-- **Symptom.** An origin that `drain` had called safe to stop served a channel that `apply` added later (OPS-4). The same happened if `apply` made it
+- **Symptom.** An origin that `drain` had called safe to stop served a channel that `apply` added later. The same happened if `apply` made it
   the `origin` or `backup_origin` of an idle channel.
 - **Cause.** Only the drain request set `is_closed`, and a handover cleared it.
 - **Fix.** The epoch of an `apply` closes each channel that it gives to a drained origin, unless a drained origin is publishing it. An idle channel

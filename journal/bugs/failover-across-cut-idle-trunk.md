@@ -2,7 +2,7 @@
 
 - **Found by** an independent tester (a model), as a lead.
 - **Symptom.** One of the backup origin's three trunks was cut, and 1 s later the active origin was isolated. The two streams behind that trunk ended in 2 of 3
-  topologies, and four streams got two gap markers in the third. After a publisher's stall, a gap marker took up to 2.3 s (ORDER-4, ORDER-7, PUB-13).
+  topologies, and four streams got two gap markers in the third. After a publisher's stall, a gap marker took up to 2.3 s.
 - **Cause.** The failover's epoch used the cut trunk, whose investigation began only when a child suspected the new origin.
 - **Fix.** The leader probes the trunks out of the successor's site together with the investigation of a silent origin, or else when it saves the failover.
   In 15 runs with a kill, an isolation or a stall, no stream ended, and each had one gap marker within 1.6 s.

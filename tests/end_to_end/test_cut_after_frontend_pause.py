@@ -1,4 +1,4 @@
-"""A past pause of one frontend must not delay the repair of a cut (ORDER-7, EPOCH-15)."""
+"""A past pause of one frontend must not delay the repair of a cut."""
 
 import asyncio
 import itertools

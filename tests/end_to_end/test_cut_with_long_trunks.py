@@ -1,4 +1,4 @@
-"""A cut is repaired in time over trunks as long as the planner accepts (ORDER-7)."""
+"""A cut is repaired in time over trunks as long as the planner accepts."""
 
 import asyncio
 

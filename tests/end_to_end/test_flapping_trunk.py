@@ -1,4 +1,4 @@
-"""A flapping trunk must not delay the repair of an unrelated cut (ORDER-7)."""
+"""A flapping trunk must not delay the repair of an unrelated cut."""
 
 import asyncio
 

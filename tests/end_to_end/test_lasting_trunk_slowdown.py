@@ -1,4 +1,4 @@
-"""Streams that have left a slow trunk are not disturbed again while it stays slow (ORDER-4, ORDER-7, DELAY-1)."""
+"""Streams that have left a slow trunk are not disturbed again while it stays slow."""
 
 import asyncio
 

@@ -1,4 +1,4 @@
-"""A leader that reaches its followers but no frontend (DELAY-5)."""
+"""A leader that reaches its followers but no frontend."""
 
 import asyncio
 import signal

@@ -1,4 +1,4 @@
-"""The reservation of a link between two dead edges must not keep its trunk full (ORDER-7, DELAY-5, BRIEF-8)."""
+"""The reservation of a link between two dead edges must not keep its trunk full."""
 
 import asyncio
 import signal

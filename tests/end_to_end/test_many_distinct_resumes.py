@@ -1,4 +1,4 @@
-"""Simultaneous resumes at buffered frames are all served on an idle network (DELAY-5, DELAY-6)."""
+"""Simultaneous resumes at buffered frames are all served on an idle network."""
 
 import asyncio
 

@@ -1,4 +1,4 @@
-"""A planned move loses no frame, however the publisher paces its frames (BRIEF-5, ORDER-4, LINK-4)."""
+"""A planned move loses no frame, however the publisher paces its frames."""
 
 import asyncio
 

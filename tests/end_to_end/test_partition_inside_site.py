@@ -1,4 +1,4 @@
-"""An edge that cannot reach its own site is served over a trunk, and reported (ORDER-7, DELAY-5, MON-1)."""
+"""An edge that cannot reach its own site is served over a trunk, and reported."""
 
 import asyncio
 

@@ -1,4 +1,4 @@
-"""A ring is cut once, and control connections across the cut fail with it. The other direction is idle (ORDER-7)."""
+"""A ring is cut once, and control connections across the cut fail with it. The other direction is idle."""
 
 import asyncio
 import contextlib

@@ -1,4 +1,4 @@
-"""A restarted process becomes ready over a control connection that is slow but works (ORDER-9, EPOCH-16)."""
+"""A restarted process becomes ready over a control connection that is slow but works."""
 
 import asyncio
 import contextlib

@@ -1,4 +1,4 @@
-"""A nearly full trunk delays a publisher's backlog only for the viewers behind it (PUB-17)."""
+"""A nearly full trunk delays a publisher's backlog only for the viewers behind it."""
 
 import asyncio
 

@@ -1,4 +1,4 @@
-"""Earlier cuts of idle trunks must not keep a repair from a working trunk (ORDER-7)."""
+"""Earlier cuts of idle trunks must not keep a repair from a working trunk."""
 
 import asyncio
 
