@@ -18,12 +18,12 @@ def measure_cpu_time_per_stream_s(stream_count: int) -> float:
             (members.remove if command.group_id is None else members.add)(command.connection_id)
 
     queue = SimpleNamespace(add_command=apply_command, write_records=lambda _command: receivers.append(sorted(members)))
-    group, frame = ResponseGroup(FrameRouter(queue)), create_frame(1, 0)
+    group, frame = ResponseGroup(FrameRouter(queue), lambda _frame: (0, 400_000)), create_frame(1, 0)
     worker, counters = SimpleNamespace(queue=queue), StreamCounters()
     transports = [SimpleNamespace(connection_id=index, worker=worker) for index in range(stream_count)]
     sinks = [RecordResponse(transport, counters) for transport in transports]
     for sink in sinks:
-        sink.start_body(StreamFormat(True, 0, 0.4, 0.2, 32), lambda: None)
+        sink.start_body(StreamFormat(True, 0, 0, 0.2, 32), lambda: None)
         group.add_sink(sink)
     start_time_s = time.thread_time()
     group.write_frame(frame)

@@ -45,9 +45,11 @@ class Edge:
         return group
 
     def write_records(self, data: bytes, records: array) -> None:
-        group_id, offset, size = records
+        group_id, offset, size, *times_us = records
+        frame = data[offset - RECORD_OFFSET : offset + size]
+        assert tuple(times_us) == self.feed.read_frame_times_us(frame)
         self.steady_count += 1
-        self.groups[group_id].write_frame(data[offset - RECORD_OFFSET : offset + size])
+        self.groups[group_id].write_frame(frame)
 
     def play_events(self, seed: int) -> None:
         generator, data_plane, feed = random.Random(seed), self.data_plane, self.feed
@@ -134,7 +136,7 @@ def test_frames_of_a_batch_keep_the_order_of_their_channel() -> None:
     assert written_records == [
         value
         for group_id, index in [(100, 0), (102, 1), (102, 6)]
-        for value in (group_id, index * size + RECORD_OFFSET, size - RECORD_OFFSET)
+        for value in (group_id, index * size + RECORD_OFFSET, size - RECORD_OFFSET, 9_900_000, 400_000)
     ]
     assert steady_feeds.take_row(2)[:4] == (9, 10.0, 9.9, 2 * size)
 

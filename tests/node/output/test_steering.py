@@ -141,7 +141,7 @@ async def test_viewer_is_invited_only_after_its_stream_has_started() -> None:
     invitations = Invitations(create_router(4, {}), {0: feed}, {"id": (feed, Viewer(sink, is_steered=True))})
     await invitations.invite_viewers(time.monotonic())
     assert not sink.decision.done()
-    sink.start_body(StreamFormat(True, 0, 0.4, 1 / 30, 4000), lambda: None)
+    sink.start_body(StreamFormat(True, 0, 0, 1 / 30, 4000), lambda: None)
     await invitations.invite_viewers(time.monotonic())
     assert commands[-1] == WriteToStream(7, encode_record(RecordKind.MOVE))
 

@@ -21,7 +21,7 @@ from relaytree.node.workers.worker import Worker
 from tests.support.waiting import wait_until
 
 GROUP_ID = 7
-FORMAT = StreamFormat(is_chunked=False, record_offset=0, delay_bound_s=3600, frame_interval_s=0.01, rate_kbps=100)
+FORMAT = StreamFormat(is_chunked=False, record_offset=0, channel=0, frame_interval_s=0.01, rate_kbps=100)
 
 
 class LocalStreams:
@@ -56,9 +56,14 @@ class LocalStreams:
             open_socket.close()
 
 
+def get_frame_times_us() -> tuple[int, int]:
+    """Return the present time, and a delay bound that no test reaches."""
+    return time.monotonic_ns() // 1000, 3600 * 10**6
+
+
 def create_command(sequence: int, kind: int = RecordKind.FRAME, suffix: bytes = b"") -> WriteRecords:
     record = encode_record(kind, b"%d;" % sequence + suffix, 0, sequence, time.time_ns() // 1000)
-    return WriteRecords([GROUP_ID, 3, len(record)], memoryview(bytes(3) + record))
+    return WriteRecords([GROUP_ID, 3, len(record), *get_frame_times_us()], memoryview(bytes(3) + record))
 
 
 @pytest.mark.parametrize("is_batching", [False, True])
@@ -121,7 +126,7 @@ async def test_output_is_exact_through_full_sockets_bursts_and_changes_of_member
             expected[index] += record[stream_format.record_offset :] * (group_ids[index] == group_id)
         if is_stamped:
             record = encode_record(STAMPED_KIND, payload + encode_stamp(Stamp(1, 1, 1, 1)), *fields)
-        return WriteRecords([group_id, 0, len(record)], memoryview(bytearray(record)))
+        return WriteRecords([group_id, 0, len(record), *get_frame_times_us()], memoryview(bytearray(record)))
 
     with contextlib.closing(LocalStreams(formats)) as streams:
         for step in range(300):

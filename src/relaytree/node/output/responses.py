@@ -155,9 +155,9 @@ class AdmissionResponse(RecordResponse):
 class ResponseGroup(SinkGroup):
     """Writes a frame to all of its `RecordResponse`s through one group of `router`. Other sinks also get its stamp."""
 
-    def __init__(self, router: FrameRouter) -> None:
+    def __init__(self, router: FrameRouter, read_frame_times_us: Callable[[Buffer], tuple[int, int]]) -> None:
         super().__init__()
-        self._router = router
+        self._router, self._read_frame_times_us = router, read_frame_times_us
         self._id: int | None = None  # Set while a response is a member.
         self._separate_responses: dict[RecordResponse, None] = {}  # They are new, or wait for a keyframe.
         self._other_sinks: list[Sink] = []
@@ -186,7 +186,8 @@ class ResponseGroup(SinkGroup):
         if self._separate_responses:
             self._write_to_separate_responses(frame)
         if self._id is not None:
-            self._router.write_records(frame, array("q", (self._id, RECORD_OFFSET, len(frame) - RECORD_OFFSET)))
+            fields = self._id, RECORD_OFFSET, len(frame) - RECORD_OFFSET, *self._read_frame_times_us(frame)
+            self._router.write_records(frame, array("q", fields))
 
     def write_cached_frames(self, sink: Sink, frames: Mapping[int, Buffer], sequences: range) -> None:
         if self._id is None or not isinstance(sink, RecordResponse) or sink.requires_keyframe:

@@ -31,7 +31,8 @@ from relaytree.node.output.responses import (
 from relaytree.node.output.steering import BLOCKED_TIMEOUT_S, Router, SteeredRequest
 from relaytree.node.output.stream_protocol import SESSION_RESOURCE, StreamProtocol, StreamRequest
 from relaytree.node.requests import get_drain_reason, is_out_of_service, resolve_channel
-from relaytree.node.timing import ADMISSION_TIMEOUT_S, MIN_RETRY_DELAY_S, RESPONSE_MARGIN_S
+from relaytree.node.timing import ADMISSION_TIMEOUT_S, LATE_REFUSAL_DELAY_S, MIN_RETRY_DELAY_S, RESPONSE_MARGIN_S
+from relaytree.node.workers.lateness import describe_output_lateness
 from relaytree.node.workers.load import WorkerLoad
 from relaytree.node.workers.messages import StreamFormat
 from relaytree.node.workers.pool import WorkerPool
@@ -196,7 +197,12 @@ class SubscriptionService:
     def collect_late_delays_ms(self) -> dict[int, int]:
         """Return `NodeReport.late_delays_ms`."""
         now_s = time.monotonic()
-        return {channel: feed.late_delay_ms for channel, feed in self._feeds.items() if now_s < feed.late_report_end_s}
+        feeds = self._feeds.items()
+        delays_ms = {channel: feed.late_delay_ms for channel, feed in feeds if now_s < feed.late_report_end_s}
+        for worker in self._pool.list_workers():
+            for channel, lateness in worker.late_channels.items():
+                delays_ms[channel] = max(lateness.delay_ms, delays_ms.get(channel, 0))
+        return delays_ms
 
     def get_steered_share(self) -> float:
         return self._steered_count / max(len(self.subscriptions), 1)
@@ -228,6 +234,8 @@ class SubscriptionService:
         self._verify_channel_index(request.channel_name, channel)
         if steering is not None and (refusal := self._data_plane.admit_channel(channel, viewer.viewer_count)):
             raise HttpError(503, refusal.reason, refusal.message)
+        if viewer.after_sequence is None:
+            self._check_output_lateness(channel)
         feed, sink, subscription_id = self.get_feed(channel), viewer.sink, secrets.token_hex(12)
         assert isinstance(sink, RecordResponse)
         request_time_s = protocol.get_arrival_time_s() if steering is None else steering.start_time_s
@@ -271,6 +279,13 @@ class SubscriptionService:
         finally:
             if protocol.handle_disconnect is None:
                 release_viewer()
+
+    def _check_output_lateness(self, channel: int) -> None:
+        for worker in self._pool.list_workers():
+            lateness = worker.late_channels.get(channel)
+            if lateness is not None and time.monotonic() >= lateness.start_time_s + LATE_REFUSAL_DELAY_S:
+                refusal = describe_output_lateness(lateness.delay_ms)
+                raise HttpError(503, refusal.reason, refusal.message)
 
     async def _admit_channel(self, channel: int, viewer_count: int, request_time_s: float) -> None:
         """A refusal for CPU time costs no subscription and no report. That of a retry is late, so retries are few."""
@@ -334,18 +349,21 @@ class SubscriptionService:
         return StreamFormat(
             is_chunked=is_chunked,
             record_offset=record_offset,
-            delay_bound_s=definition.delay_bound_ms / 1000,
+            channel=allocation.channel,
             frame_interval_s=1 / definition.fps,
             rate_kbps=1000 * allocation.rate_mbps,
         )
 
     def get_feed(self, channel: int) -> ChannelFeed:
         if channel not in self._feeds:
-            create_group = partial(ResponseGroup, self._pool.router)
+            create_group = partial(self._create_group, channel)
             self._feeds[channel] = ChannelFeed(
                 channel, self._data_plane, _LoopClock(), create_group, self._steady_feeds
             )
         return self._feeds[channel]
+
+    def _create_group(self, channel: int) -> ResponseGroup:
+        return ResponseGroup(self._pool.router, self._feeds[channel].read_frame_times_us)
 
 
 def _end_stream(protocol: StreamProtocol, has_last_chunk: bool) -> None:

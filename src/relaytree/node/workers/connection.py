@@ -1,9 +1,11 @@
 """One client's socket, its encryption and the output that the kernel has not accepted."""
 
 import asyncio
+import math
 import os
 import socket
 import struct
+import time
 from collections.abc import Sequence
 from typing import TYPE_CHECKING, Protocol
 
@@ -25,11 +27,13 @@ Segment = Buffer
 
 
 class Chunk(msgspec.Struct, eq=False, gc=False):
-    """A frame or another part of a body. `origin_time_s` is 0 unless it is a live frame."""
+    """A frame or another part of a body. Only a live frame has `origin_time_s` and the next two fields."""
 
     data: bytes
     arrival_time_s: float
     origin_time_s: float = 0.0
+    ingest_time_s: float = 0.0
+    delay_bound_s: float = math.inf
     # The latest encoding that began with this chunk, and the other chunks in it.
     segments: Sequence[Segment] = ()
     following_chunks: "list[Chunk] | None" = None
@@ -72,8 +76,10 @@ class Connection:
         "id",
         "is_blocked",
         "is_buffering",
+        "is_feed_late",
         "is_handshaking",
         "is_starting",
+        "resume_time_s",
     )
 
     def __init__(
@@ -81,12 +87,14 @@ class Connection:
     ) -> None:
         self.id, self.descriptor, self._tls, self._listener = connection_id, descriptor, tls, listener
         self.is_blocked = False  # Output is queued until `resume_writing`, or the connection is closed.
+        self.resume_time_s = 0.0  # Of the latest `resume_writing`.
         self.is_buffering = False  # The client has closed its receive window since the present backlog began.
         self.is_handshaking = False  # From the answer to its ClientHello until its first plaintext.
-        # `OutputScheduler` owns these three.
+        # `OutputScheduler` owns these four.
         self.format: StreamFormat | None = None
         self.chunks: list[Chunk] = []
         self.is_starting = False  # The stream's cached frames have not all been written.
+        self.is_feed_late = False  # By the feed's latest `late` record for the stream.
         self._socket = socket.SocketType(fileno=descriptor)
         self._socket.setblocking(False)
         self._loop = asyncio.get_running_loop()
@@ -162,7 +170,7 @@ class Connection:
     def resume_writing(self) -> None:
         if self.descriptor < 0:
             return
-        unsent, segments = self._unsent, self._segments
+        unsent, segments, self.resume_time_s = self._unsent, self._segments, time.monotonic()
         self.is_blocked, self._unsent, self._segments = False, b"", []
         if unsent:
             self.send_encrypted(unsent)

@@ -6,6 +6,7 @@ from typing import Any
 import numpy as np
 
 from relaytree.jit.kernels import compile_kernel
+from relaytree.node.core.streams.steady_feeds import FRAME_FIELD_COUNT
 from relaytree.node.interface import Buffer
 from relaytree.node.io import native
 from relaytree.node.workers import messages
@@ -37,12 +38,13 @@ def _store_records(
     """
     groups, local_length, stored_length = group_bytes.view(_GROUP_DTYPE), 0, 0
     source, target = np.frombuffer(data, np.uint8), np.frombuffer(memory, np.uint8)
-    for index in range(0, len(records), 3):
+    for index in range(0, len(records), FRAME_FIELD_COUNT):
         group_id, offset, size = records[index], records[index + 1], records[index + 2]
         group = groups[group_id]
         if group.local_count:
-            records[local_length], records[local_length + 1], records[local_length + 2] = group_id, offset, size
-            local_length += 3
+            for field in range(FRAME_FIELD_COUNT):
+                records[local_length + field] = records[index + field]
+            local_length += FRAME_FIELD_COUNT
         if group.process_count:
             if offset < 0 or size < 0 or offset + size > len(source) or end + size > len(target):
                 raise IndexError("a record exceeds data or memory")
@@ -50,9 +52,9 @@ def _store_records(
             group.history[group.stored_count % _HISTORY_LENGTH, 0] = end
             group.history[group.stored_count % _HISTORY_LENGTH, 1] = report_number
             group.stored_count += 1
-            stored_records[stored_length], stored_records[stored_length + 1] = group_id, end
-            stored_records[stored_length + 2] = size
-            stored_length, end = stored_length + 3, end + size
+            for field in range(FRAME_FIELD_COUNT):
+                stored_records[stored_length + field] = end if field == 1 else records[index + field]
+            stored_length, end = stored_length + FRAME_FIELD_COUNT, end + size
     return local_length, stored_length, end
 
 
@@ -95,7 +97,7 @@ class FrameRouter:
         """Implements `steady_feeds.WriteRecords`."""
         if (queue := self._process_queue) is not None:
             store, stored_records = queue.store, records[:]
-            memory, end = store.reserve_space(sum(records[2::3]))
+            memory, end = store.reserve_space(sum(records[2::FRAME_FIELD_COUNT]))
             local_length, stored_length, end = _store_records(
                 self._group_bytes, data, records, stored_records, memory, end, store.requested_number
             )

@@ -9,6 +9,7 @@ from abc import ABC, abstractmethod
 from collections.abc import Callable, Mapping
 
 from relaytree.model.refusal import Refusal
+from relaytree.node.core.streams.steady_feeds import FRAME_FIELD_COUNT
 from relaytree.node.interface import RECORD_OFFSET, Buffer
 from relaytree.node.io.child_process import ChildProcess, Descriptors, create_descriptor_sockets, handle_messages
 from relaytree.node.io.frame_store import FrameStore, identify_frame
@@ -72,7 +73,8 @@ class LocalQueue(CommandQueue):
 
     def write_records(self, command: messages.WriteRecords) -> None:
         """Many records follow the writes to overlay children. A few do not repay another iteration of the loop."""
-        if self._batch is None and len(command.records) <= 3 * _MAX_IMMEDIATE_RECORD_COUNT and self._worker.is_small():
+        record_count = len(command.records) // FRAME_FIELD_COUNT
+        if self._batch is None and record_count <= _MAX_IMMEDIATE_RECORD_COUNT and self._worker.is_small():
             now_s = time.monotonic()
             self._worker.apply_commands(CommandBatch(now_s, [command], now_s))
         else:
@@ -89,6 +91,7 @@ class WorkerHandle:
         self.transports: dict[int, WorkerTransport] = {}
         self.new_transports: dict[WorkerTransport, None] = {}  # Without a complete request so far, oldest first.
         self.report_number = report_number  # Of the latest report.
+        self.late_channels: dict[int, messages.LateChannel] = {}  # Of the latest report.
         self.has_reported = self.has_sent_events = False
         self.idle_report_count = 0
         self.certificate_pem: bytes | None = None

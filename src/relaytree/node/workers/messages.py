@@ -48,7 +48,7 @@ class Close(_Message):
 class StreamFormat(msgspec.Struct, frozen=True, array_like=True, gc=False):
     is_chunked: bool
     record_offset: int  # The viewer gets each record from this offset.
-    delay_bound_s: float
+    channel: int
     frame_interval_s: float
     rate_kbps: float
 
@@ -69,7 +69,7 @@ class SetGroup(_Message):
 
 
 class WriteRecords(_Message):
-    """For each frame: its group, and the offset and the size of its record in `memory`, or else in the `FrameStore`."""
+    """`records` is that of `steady_feeds.WriteRecords`. Offsets refer to `memory`, or else to the `FrameStore`."""
 
     records: list[int]
     memory: memoryview | None = None
@@ -107,6 +107,11 @@ class StreamFailed(_Message):
     refusal: Refusal
 
 
+class LateChannel(msgspec.Struct, array_like=True, gc=False):
+    delay_ms: int
+    start_time_s: float  # The earliest of the streams that are late now, or infinity.
+
+
 class Report(_Message):
     """What happened since the previous report. Of earlier records, the worker still refers only to recent ones."""
 
@@ -122,6 +127,7 @@ class Report(_Message):
     sent_bytes: int
     delay_frame_counts: list[int]
     delay_sum_s: float
+    late_channels: dict[int, LateChannel] = {}  # Their frames have exceeded the delay bound in the worker.
 
 
 Command = (

@@ -15,6 +15,7 @@ from relaytree.model.refusal import Refusal
 from relaytree.node.io.record_kernels import MAX_SEGMENT_BYTES
 from relaytree.node.timing import GAP_TIMEOUT_S, HEARTBEAT_INTERVAL_S, RECOVERY_BOUND_S
 from relaytree.node.workers.connection import Chunk, Connection, Segment, split_segments
+from relaytree.node.workers.lateness import OutputLateness
 from relaytree.node.workers.messages import CommandBatch, Report
 from relaytree.node.workers.stream_groups import StreamGroups
 
@@ -42,7 +43,7 @@ class OutputScheduler:
         self._background_duration_s = 0.0
         self._read_connection, self._fail_stream = read_connection, fail_stream
         self._loop = asyncio.get_running_loop()
-        self.groups = StreamGroups()
+        self.groups, self._lateness = StreamGroups(), OutputLateness()
         self._round_time_s = math.inf  # When `groups` next has live output.
         self._due_streams: deque[Iterator[Connection]] = deque()
         self._round_streams: Iterator[Connection] | None = None  # The entry of `_due_streams` for the latest round.
@@ -65,6 +66,12 @@ class OutputScheduler:
         """Write the chunks of `stream` without holding them. Call `run_slice` afterwards."""
         if stream.chunks:
             self._due_streams.append(iter((stream,)))
+
+    def remove_stream(self, stream: Connection) -> None:
+        self.groups.remove_stream(stream)
+        self._lateness.deliveries.pop(stream, None)
+        stream.chunks.clear()
+        stream.is_feed_late = False
 
     def record_work(self, live_duration_s: float, background_duration_s: float) -> None:
         """Account for the time that commands took."""
@@ -142,6 +149,7 @@ class OutputScheduler:
             sent_bytes=self._sent_bytes + steady_bytes,
             delay_frame_counts=delay_frame_counts,
             delay_sum_s=delay_sum_s,
+            late_channels=self._lateness.list_late_channels(),
         )
         self._report_time_s, self._busy_duration_s, self._background_duration_s, self._sent_bytes = now_s, 0.0, 0.0, 0
         return report
@@ -165,12 +173,12 @@ class OutputScheduler:
         """Return whether the slice has time left. Consecutive streams mostly have the same output."""
         shared_chunks: list[Chunk] = []
         shared_segments: Sequence[Segment] = ()
-        shared_count, has_time, get_time_s = 0, True, time.monotonic
+        shared_count, has_time, get_time_s, late_streams = 0, True, time.monotonic, self._lateness.deliveries
         for stream in streams:
             chunks = stream.chunks
             if not chunks or stream.is_blocked:
                 continue
-            if chunks == shared_chunks:
+            if chunks == shared_chunks and stream not in late_streams:
                 chunks.clear()
                 stream.send_segments(shared_segments)
                 shared_count += 1
@@ -179,7 +187,8 @@ class OutputScheduler:
                     self._record_writes(shared_chunks, shared_count)
                 shared_chunks, shared_count = self._write_chunks(stream), 0
                 shared_segments = shared_chunks[0].segments if shared_chunks else ()
-            self.groups.promote_stream(stream)
+            if stream not in late_streams:
+                self.groups.promote_stream(stream)
             if get_time_s() >= end_time_s:  # After a pause of the process, the next slice checks the age of the output.
                 has_time = False
                 break
@@ -188,26 +197,31 @@ class OutputScheduler:
         return has_time
 
     def _write_chunks(self, stream: Connection) -> list[Chunk]:
-        """Write until the socket is full, and return the chunks of the last write."""
+        """Write until the socket is full, and return the chunks of the last write if timely streams may share it."""
         chunks, stream_format = stream.chunks, stream.format
         written_chunks: list[Chunk] = []
         while chunks and stream_format is not None and not stream.is_blocked:
-            first_chunk = chunks[0]
-            self._observe_time()
+            first_chunk, now_s = chunks[0], self._observe_time()
             if first_chunk.arrival_time_s < self._stale_time_s:
                 self._fail_stream(stream, Refusal("unreachable", f"the edge was paused for over {_MAX_PAUSE_S:g} s"))
                 return []
             count, size_bytes = 1, len(first_chunk.data)
             while count < len(chunks) and (size_bytes := size_bytes + len(chunks[count].data)) < MAX_SEGMENT_BYTES:
                 count += 1
-            written_chunks, following_chunks = chunks[:count], chunks[1:count]
+            result = self._lateness.mark_chunks(stream, stream_format, chunks[:count], now_s)
+            if isinstance(result, Refusal):
+                self._fail_stream(stream, result)
+                return []
             del chunks[:count]
+            if not (written_chunks := result):
+                continue
+            first_chunk, following_chunks = written_chunks[0], written_chunks[1:]
             if following_chunks != first_chunk.following_chunks:
                 first_chunk.following_chunks = following_chunks
                 first_chunk.segments = encode_body([each.data for each in written_chunks], stream_format.is_chunked)
             stream.send_segments(first_chunk.segments)
             self._record_writes(written_chunks, 1, stream.is_buffering)
-        return written_chunks
+        return [] if stream in self._lateness.deliveries else written_chunks
 
     def _observe_time(self) -> float:
         """Return the time, and detect a pause. While the worker has connections, it gets a command every 0.5 s."""

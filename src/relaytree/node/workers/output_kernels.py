@@ -16,6 +16,7 @@ from relaytree.jit.kernels import compile_function, compile_kernel
 from relaytree.jit.memory import WORDS, get_array_address, view_memory
 from relaytree.model.delay_histogram import DELAY_BUCKET_BOUNDS_MS, DELAY_BUCKET_COUNT
 from relaytree.model.records import RECORD_HEADER
+from relaytree.node.core.streams.steady_feeds import FRAME_FIELD_COUNT
 from relaytree.node.io import native
 from relaytree.node.io.record_kernels import MAX_SEALED_SEGMENT_BYTES, MAX_SEGMENT_BYTES, get_traffic_key, seal_records
 
@@ -42,12 +43,13 @@ GROUP = np.dtype(
         *((name, np.int64) for name in ("streams_address", "stream_count", "has_other_streams")),
         ("frame_count", np.int64),
         ("min_cursor", np.int64),  # A lower bound.
-        *((name, np.float64) for name in ("frame_interval_s", "delay_bound_s")),
+        ("frame_interval_s", np.float64),
         # By queue.
         ("is_queued", np.int32, (2,)),
         ("next_group", np.int32, (2,)),
         ("due_time_s", np.float64, (2,)),
-        ("frames", np.int64, (RING_LENGTH, 3)),  # The address and the size of a record, and its arrival in ns.
+        # The address and the size of a record; in microseconds, its arrival, its ingest time and its delay bound.
+        ("frames", np.int64, (RING_LENGTH, 5)),
     ],
     align=True,
 )
@@ -152,7 +154,7 @@ def add_frames(
     start: int,
     arrival_time_s: float,
     send_time_s: float,
-    wall_time_s: float,
+    now_s: float,
     batching_s: float,
 ) -> tuple[int, int]:
     """Add the frames of `WriteRecords.records[start:]`. Return the result, and the index of the record that causes it.
@@ -162,7 +164,7 @@ def add_frames(
     """
     schedule, data = view_memory(schedule_address, 1, SCHEDULE)[0], np.frombuffer(memory, np.uint8)
     groups = view_memory(groups_address, group_count, GROUP)
-    for index in range(start, len(records), 3):
+    for index in range(start, len(records), FRAME_FIELD_COUNT):
         group_id, offset, size = records[index], records[index + 1], records[index + 2]
         if group_id >= group_count or not (groups[group_id].stream_count or groups[group_id].has_other_streams):
             continue
@@ -174,13 +176,15 @@ def add_frames(
         elif size > _MAX_BODY_BYTES or group.frame_count - group.min_cursor == RING_LENGTH:
             return DEMOTE_GROUP, index
         frame = group.frames[group.frame_count % RING_LENGTH]
-        frame[0], frame[1], frame[2] = get_array_address(record), size, int(1e9 * arrival_time_s)
+        frame[0], frame[1], frame[2] = get_array_address(record), size, int(1e6 * arrival_time_s)
+        ingest_time_us, delay_bound_us = records[index + 3], records[index + 4]
+        # The feed has marked a frame that was late at its arrival, so only its wait in the worker counts.
+        frame[3], frame[4] = frame[2] if frame[2] - ingest_time_us > delay_bound_us else ingest_time_us, delay_bound_us
         group.frame_count += 1
         hold_s = batching_s - batching_s % group.frame_interval_s  # Only whole intervals add frames to a write.
         if (
             not hold_s
-            or wall_time_s + hold_s + _BATCHING_MARGIN_S
-            >= read_integer(record, _ORIGIN_TIME, 8) / 1e6 + group.delay_bound_s
+            or now_s + hold_s + _BATCHING_MARGIN_S >= (ingest_time_us + delay_bound_us) / 1e6
             or group.frame_count - group.min_cursor >= RING_LENGTH // 2
         ):
             _push_group(schedule, groups, _DUE, group_id, send_time_s)
@@ -294,7 +298,8 @@ def _continue_round(
         now_s = _read_clock_s(schedule)
         if now_s >= end_time_s:
             return TIMED_OUT, 0
-        if group.frames[stream[CURSOR] % RING_LENGTH, 2] < 1e9 * stale_time_s:
+        frame = group.frames[stream[CURSOR] % RING_LENGTH]
+        if frame[2] < 1e6 * stale_time_s or 1e6 * now_s - frame[3] > frame[4]:
             return DEMOTE_STREAM, 0
         rest_size = _write_stream(schedule, group, stream, now_s + wall_offset_s)
         if rest_size:
@@ -316,7 +321,7 @@ def write_groups(
     """Run the rounds that are due at `start_time_s`. Start no write after `end_time_s`.
 
     Return the result; its group; for `DEMOTE_STREAM`, the stream's index and the size of its rest in `output`; and
-    for `FINISHED`, when the next round is due. A frame from before `stale_time_s` demotes its stream.
+    for `FINISHED`, when the next round is due. A frame that is late, or from before `stale_time_s`, demotes its stream.
     """
     schedule = view_memory(schedule_address, 1, SCHEDULE)[0]
     groups = view_memory(groups_address, group_count, GROUP)
@@ -337,5 +342,5 @@ def find_oldest_arrival_s(groups_address: int, group_count: int) -> float:
     for index in range(group_count):
         group = groups[index]
         if group.stream_count and group.min_cursor < group.frame_count:
-            time_s = min(time_s, group.frames[group.min_cursor % RING_LENGTH, 2] / 1e9)
+            time_s = min(time_s, group.frames[group.min_cursor % RING_LENGTH, 2] / 1e6)
     return time_s

@@ -307,7 +307,7 @@ class WorkerPool:
         self._excess_transports.discard(transport)
 
     def _record_report(self, worker: WorkerHandle, report: messages.Report) -> None:
-        worker.report_number = report.number
+        worker.report_number, worker.late_channels = report.number, report.late_channels
         # After a long start, the first reports answer old requests.
         age_s = (self._report_number - report.number) * REPORT_INTERVAL_S
         if not worker.has_reported and age_s < SILENCE_TIMEOUT_S / 2:

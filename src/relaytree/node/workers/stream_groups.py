@@ -15,6 +15,7 @@ from collections.abc import Iterator
 import numpy as np
 
 from relaytree.model.records import RECORD_HEADER
+from relaytree.node.core.streams.steady_feeds import FRAME_FIELD_COUNT
 from relaytree.node.stamps import remove_stamp
 from relaytree.node.workers import output_kernels as kernels
 from relaytree.node.workers.connection import Chunk, Connection
@@ -52,8 +53,7 @@ class StreamGroups:
             self._set_rows(np.concatenate((self._rows, np.zeros(group_id + 1, kernels.GROUP))))
         if (group := self._groups.get(group_id)) is None:
             group = self._groups[group_id] = _Group(group_id)
-        row = self._rows[group_id]  # The latest format has the channel's present declaration.
-        row["frame_interval_s"], row["delay_bound_s"] = stream_format.frame_interval_s, stream_format.delay_bound_s
+        self._rows[group_id]["frame_interval_s"] = stream_format.frame_interval_s  # The latest declaration.
         group.other_streams[stream], self._memberships[stream] = stream_format, (group, stream_format)
         self._update_row(group)
 
@@ -101,7 +101,7 @@ class StreamGroups:
     def add_frames(self, memory: memoryview, records: "array[int]", batch: CommandBatch, batching_s: float) -> None:
         """Take the fields of `WriteRecords`."""
         self._memories.append((batch.time_s, memory))
-        times_s, index = (batch.time_s, batch.send_time_s, time.time(), batching_s), 0
+        times_s, index = (batch.time_s, batch.send_time_s, time.monotonic(), batching_s), 0
         while True:
             result, index = kernels.add_frames(
                 self._schedule_address, *self._row_range, memory, records, index, *times_s
@@ -112,7 +112,7 @@ class StreamGroups:
             if result == kernels.DEMOTE_GROUP:
                 self._demote_group(group)
                 continue
-            number, index = self._frame_counts.item(group.id) - 1, index + 3
+            number, index = self._frame_counts.item(group.id) - 1, index + FRAME_FIELD_COUNT
             for stream, stream_format in group.other_streams.items():
                 self._append_chunk(group, number, stream, stream_format)
 
@@ -178,9 +178,11 @@ class StreamGroups:
     def _append_chunk(self, group: _Group, number: int, stream: Connection, stream_format: StreamFormat) -> None:
         key = group.id, number, stream_format.is_chunked, stream_format.record_offset
         if (chunk := self._chunks.get(key)) is None:
-            address, size, arrival_time_ns = self._rows["frames"][group.id, number % RING_LENGTH].tolist()
+            address, size, *times_us = self._rows["frames"][group.id, number % RING_LENGTH].tolist()
+            arrival_time_s, ingest_time_s, delay_bound_s = (time_us / 1e6 for time_us in times_us)
             record = ctypes.string_at(address, size)
             data = (remove_stamp(record) if record[0] else record)[stream_format.record_offset :]
-            chunk = self._chunks[key] = Chunk(data, arrival_time_ns / 1e9, RECORD_HEADER.unpack_from(record)[4] / 1e6)
+            origin_time_s = RECORD_HEADER.unpack_from(record)[4] / 1e6
+            chunk = self._chunks[key] = Chunk(data, arrival_time_s, origin_time_s, ingest_time_s, delay_bound_s)
         if chunk.data:  # An empty HTTP chunk would end the response.
             stream.chunks.append(chunk)

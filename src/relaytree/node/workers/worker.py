@@ -193,8 +193,7 @@ class Worker:
 
     def _stop_stream(self, stream: Connection) -> None:
         self._streams.pop(stream.id, None)
-        self._groups.remove_stream(stream)
-        stream.chunks.clear()
+        self._scheduler.remove_stream(stream)
 
     def _add_event(self, event: Event) -> None:
         if not self._events:

@@ -219,6 +219,10 @@ class ChannelFeed:
             return arrival_time_s - ingest_time_s
         return self._progress.delay_s
 
+    def read_frame_times_us(self, frame: Buffer) -> tuple[int, int]:
+        """Return the ingest time of `frame` on this node's clock, and its delay bound."""
+        return self._clocks.read_ingest_time_us(frame), int(1e6 * self._delay_bound_s)
+
     def handle_replay_limit(self) -> None:
         self._set_timer(self._clock.get_time_s())
 

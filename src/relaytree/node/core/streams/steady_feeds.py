@@ -16,8 +16,10 @@ from relaytree.jit.kernels import compile_kernel
 from relaytree.model.records import KEYFRAME_FLAG, RECORD_HEADER
 from relaytree.node.interface import RECORD_OFFSET, Buffer
 
-# Takes a buffer and, for each frame in it, the `group_id` of its row, and the offset and the size of its record.
+# Takes a buffer and, for each frame in it: the `group_id` of its row, the offset and the size of its record, and in
+# microseconds its ingest time on this node's clock and its delay bound.
 WriteRecords = Callable[[Buffer, "array[int]"], None]
+FRAME_FIELD_COUNT = 5
 
 # Offsets in `wire.FRAME_HEADER`.
 _CHANNEL, _INGEST_TIME = 1, RECORD_OFFSET - 8
@@ -69,7 +71,8 @@ def _select_frames(row_bytes: Any, data: Buffer, offsets: Any, now_s: float, rec
                 row.size_bytes += RECORD_OFFSET + size
                 row.arrival_time_s, row.ingest_time_s = now_s, ingest_time_us / 1e6
                 records[end], records[end + 1], records[end + 2] = row.group_id, offset + RECORD_OFFSET, size
-                end += 3
+                records[end + 3], records[end + 4] = ingest_time_us, int(1e6 * row.max_age_s)
+                end += FRAME_FIELD_COUNT
                 continue
         offsets[other_count] = offset
         other_count += 1
@@ -99,7 +102,7 @@ class SteadyFeeds:
 
     def write_frames(self, data: Buffer, offsets: "array[int]") -> Sequence[int]:
         """Implements `interface.FrameFilter`."""
-        records = offsets * 3
+        records = offsets * FRAME_FIELD_COUNT
         end, other_count = _select_frames(self._row_bytes, data, offsets, self._get_time_s(), records)
         if end:
             self._write_records(data, records[:end])
