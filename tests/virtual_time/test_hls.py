@@ -227,17 +227,12 @@ async def crash_edge(session, clip_path):
 
 
 def test_session_continues_at_the_second_edge_without_a_missing_part(tmp_path, clip_path):
-    viewer_counts, second_count, _, first, second = simulate(tmp_path, 20, crash_edge, clip_path)
+    viewer_counts, second_count, crash_time_s, first, second = simulate(tmp_path, 20, crash_edge, clip_path)
     assert (viewer_counts, second_count) == ([1, 0], 1)
     check_recordings(first, second)
     assert not second.errors
     stream = b"".join(frame.payload for frame in sources.split_clip(clip_path))
     assert b"".join((first.media | second.media).values()) in stream
-
-
-@pytest.mark.xfail(reason="HL1", strict=True, raises=AssertionError)
-def test_second_edge_answers_within_one_second_of_the_crash(tmp_path, clip_path):
-    _, _, crash_time_s, _, second = simulate(tmp_path, 20, crash_edge, clip_path)
     assert second.playlists[0][0] < crash_time_s + 1
 
 
@@ -262,7 +257,7 @@ def test_second_edge_offers_a_script_only_the_parts_after_those_of_the_first(tmp
     first, resumed, later = (
         [part for segment in check_playlist(text, 2).segments for part in segment.parts] for text in texts
     )
-    assert duration_s < 1 + 2 * 0.21  # A freeze under 1 s, for a player that has two parts left.
+    assert duration_s < 1
     assert parse_playlist(texts[0]).part_inf.part_target == 0.21
     count = [part.uri for part in resumed].index(first[-1].uri) + 1
     assert [part.gap for part in resumed] == ["YES"] * count + [None] * (len(resumed) - count)

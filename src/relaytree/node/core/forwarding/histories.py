@@ -18,7 +18,7 @@ from relaytree.node.interface import Buffer, HistoryListener, HistoryOutline
 from relaytree.node.timing import HISTORY_TIMEOUT_S
 
 HISTORY_KIND = 0x81
-_BLOCK_SIZE_BYTES = 64 << 10  # A relay forwards whole blocks.
+_BLOCK_SIZE_BYTES = 16 << 10  # A relay forwards whole blocks. The first one usually holds the outline.
 _MAX_BLOCK_COUNT = 2 * segment_history.MAX_HISTORY_BYTES // _BLOCK_SIZE_BYTES
 
 
