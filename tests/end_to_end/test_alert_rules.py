@@ -8,7 +8,10 @@ from pathlib import Path
 
 import pytest
 
+from relaytree.client import Client
 from relaytree.controller.admin.problems import ProblemKind
+from tests.support.operator import publish_frames
+from tests.support.waiting import wait_until
 
 ALERT_RULES_PATH = Path(__file__).parents[2] / "deploy" / "alerts.yml"
 SAMPLE_INTERVAL_S, FAULT_TIME_S, DAY_S = 15, 600, 86_400
@@ -133,9 +136,18 @@ def test_every_alert_has_a_case():
 
 async def test_alert_rules_use_exported_metrics(cluster):
     exported_names = set()
-    origin = next(node.name for node in cluster.topology.nodes if node.role == "origin")
-    for name in ("planner-1", "chicago-001", origin):
+    channel = cluster.topology.channels[0]
+    origin = cluster.topology.nodes[channel.origin].name
+
+    async def add_exported_names(name: str) -> bool:
+        """Return whether the process has the series of an input."""
         async with cluster.session.get(f"{cluster.urls[name]}/metrics") as response:
-            exported_names.update(re.findall(r"^(?:# TYPE )?(relaytree_\w+)", await response.text(), re.MULTILINE))
+            exported_names.update(names := re.findall(r"^relaytree_\w+", await response.text(), re.MULTILINE))
+        return "relaytree_input_sending" in names
+
+    async with publish_frames(Client(cluster.tokens["publish"]), cluster.urls[origin], channel.name):
+        await wait_until(lambda: add_exported_names(origin), 30)
+    for name in ("planner-1", "chicago-001"):
+        await add_exported_names(name)
     used_names = set(re.findall(r"relaytree_\w+", ALERT_RULES_PATH.read_text()))
     assert used_names and used_names <= exported_names

@@ -14,9 +14,8 @@ def list_path_sequences(overlay, node):
     return [*channel.buffer, *inherited]
 
 
-@pytest.mark.parametrize("seed", range(1, 9))
-@pytest.mark.parametrize("is_buffered_at_edge", [True, False])
-def test_resume_is_live_at_once_and_its_gap_covers_no_frame_of_its_path(is_buffered_at_edge, seed):
+def resume_after_failover(is_buffered_at_edge, seed):
+    """Return the overlay, the gap of an uninterrupted viewer, and a viewer that has resumed from before it."""
     overlay = TwoOriginOverlay(seed=seed)
     overlay.network.run_for(0.5)
     first_sink = overlay.add_viewer(EDGES[0])
@@ -28,6 +27,24 @@ def test_resume_is_live_at_once_and_its_gap_covers_no_frame_of_its_path(is_buffe
     edge, after_sequence = EDGES[0] if is_buffered_at_edge else other_edge, expected_gap.first_sequence - 6
     sink = overlay.add_viewer(edge, after_sequence=after_sequence)
     overlay.network.run_for(0.4)
+    return overlay, expected_gap, sink, edge
+
+
+@pytest.mark.xfail(reason="E3", strict=True, raises=AssertionError)
+def test_gap_of_a_resume_outside_the_former_tree_covers_no_frame_that_another_edge_has():
+    lost_frame_counts = []
+    for seed in range(1, 9):
+        overlay, expected_gap, sink, _ = resume_after_failover(False, seed)
+        overlay.network.run_for(1)
+        lost_frame_counts.append(max(0, expected_gap.first_sequence - sink.gaps[0].first_sequence))
+    assert lost_frame_counts == [0] * 8
+
+
+@pytest.mark.parametrize("seed", range(1, 9))
+@pytest.mark.parametrize("is_buffered_at_edge", [True, False])
+def test_resume_is_live_at_once_and_its_gap_covers_no_frame_of_its_path(is_buffered_at_edge, seed):
+    overlay, expected_gap, sink, edge = resume_after_failover(is_buffered_at_edge, seed)
+    after_sequence = expected_gap.first_sequence - 6
     assert sink.refusal is None
     path_sequences = list_path_sequences(overlay, edge)
     overlay.network.run_for(1)

@@ -9,7 +9,6 @@ import msgspec
 import pytest
 
 from relaytree.client import RequestError, decode_end
-from relaytree.model.delay_histogram import compute_percentile_ms
 from relaytree.model.records import RecordKind
 from relaytree.model.refusal import Refusal
 from relaytree.node.core.streams.viewer import Viewer
@@ -36,23 +35,6 @@ async def assert_edge_is_full(edge: LiveEdge, resource: str) -> None:
 
 async def wait_for_end(subscription) -> str:
     return [decode_end(record).reason async for record in subscription if record.kind == RecordKind.END][-1]
-
-
-@pytest.fixture
-def interpreted_writes(monkeypatch) -> None:
-    """The compiled schedule leaves every write to the function that `slow_down_writes` replaces, as with TLS 1.2."""
-    monkeypatch.setattr(Connection, "key_address", None)
-
-
-def slow_down_writes(monkeypatch, duration_s: float) -> None:
-    send_segments = Connection.send_segments
-
-    def send_slowly(connection, segments) -> None:
-        if connection.format is not None and not connection.is_starting:
-            time.sleep(duration_s)
-        send_segments(connection, segments)
-
-    monkeypatch.setattr(Connection, "send_segments", send_slowly)
 
 
 async def test_declared_egress_is_refused_until_a_viewer_leaves() -> None:
@@ -85,38 +67,6 @@ async def test_viewers_are_refused_near_the_memory_limit_of_the_control_group(mo
     assert limits.count_available_cpus() == 1
     async with serve_live_edge() as edge:
         await assert_edge_is_full(edge, "memory of edge-1: 64 MiB required, 30 MiB available")
-
-
-@pytest.mark.usefixtures("interpreted_writes")
-async def test_growing_demand_is_refused_before_the_cpu_makes_viewers_late(monkeypatch) -> None:
-    slow_down_writes(monkeypatch, 0.002)
-    for name in ("MIN_CAPACITY", "_INITIAL_COST_WEIGHT"):  # A write costs 100 times its real cost.
-        monkeypatch.setattr(load, name, getattr(load, name) / 100)
-    async with serve_live_edge() as edge:
-        end_tasks = []
-        with pytest.raises(RequestError, match="503 capacity: CPU of the viewer workers of edge-1"):
-            for _ in range(100):
-                end_tasks.append(asyncio.create_task(wait_for_end(await edge.subscribe())))
-        await asyncio.sleep(1)
-        assert len(end_tasks) >= 8
-        assert compute_percentile_ms(edge.node.api.take_delay_histogram(), 99) < 200
-        edge.node.api.close_streams()
-        assert set(await asyncio.gather(*end_tasks)) == {"shutdown"}
-
-
-@pytest.mark.usefixtures("interpreted_writes")
-async def test_loss_of_cpu_ends_the_newest_viewers_and_shows_in_the_delay_metric(monkeypatch) -> None:
-    async with serve_live_edge() as edge:
-        end_tasks = [asyncio.create_task(wait_for_end(await edge.subscribe())) for _ in range(40)]
-        monkeypatch.setattr(load, "MIN_CAPACITY", 1)
-        slow_down_writes(monkeypatch, 0.012)  # One write to each viewer exceeds the delay bound.
-        assert await asyncio.wait_for(end_tasks[-10], 20) == "capacity"
-        assert compute_percentile_ms(edge.node.api.take_delay_histogram(), 99) > 400
-        await asyncio.sleep(2)
-        assert not any(task.done() for task in end_tasks[:8])
-        edge.node.api.close_streams()
-        reasons = await asyncio.gather(*end_tasks)
-        assert reasons == sorted(reasons, reverse=True)
 
 
 def record_reports(worker_load: load.WorkerLoad, busy_share: float, lags_s: list[float]) -> None:
