@@ -173,7 +173,7 @@ def test_numbers_rise_with_one_discontinuity_when_the_source_changes(tmp_path, c
         f"{index}.ts" for index in numbers if min(numbers) + 1 < index < max(numbers) - 1
     } - gap_names <= segments_recording.media.keys()
     assert not segments_recording.errors
-    assert find_longest_wait_s(parts_recording) < (5 if event == "origin restart" else 2.5)
+    assert find_longest_wait_s(parts_recording) < (1 if event == "switchover" else 2)
 
 
 async def lose_frames(session, clip_path):

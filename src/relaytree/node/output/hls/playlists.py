@@ -127,8 +127,9 @@ def render_media_playlist(
             is_gap = not segment.size_bytes or (is_local and _is_remainder(window, segment))
             lines.append("#EXT-X-GAP\n" * is_gap)
             lines.append(f"#EXTINF:{segment.duration_us / 1e6:.5f},\n{segment.index}.{extension}\n")
-    if has_parts and not window.is_closed:
+    if has_parts:  # Also in a closed window: a reload that blocks for this part gets the first of the next window.
         lines.append(f'#EXT-X-PRELOAD-HINT:TYPE=PART,URI="{open_index}.{part_index}.{extension}"\n')
+    if has_parts and not window.is_closed:
         position = "LAST-MSN={},LAST-PART={}".format(*window.last_position)
         for name in other_renditions:  # They are aligned, and a request for one that is behind waits.
             lines.append(f'#EXT-X-RENDITION-REPORT:URI="../{quote_name(name)}/{playlist_format.name}",{position}\n')
