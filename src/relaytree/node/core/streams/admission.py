@@ -289,6 +289,13 @@ class Admission:
         if sequence > self.last_sequence:
             message = f"after={viewer.after_sequence} is ahead of {name}, which is at {self.last_sequence}"
             return Refusal("sequence_ahead", message)
+        final_sequence = self._data_plane.plan.get_assignment(self._channel).last_sequence
+        is_before_switchover = sequence <= final_sequence == self._data_plane.get_replay_limit(self._channel) - 1
+        if is_before_switchover and not viewer.retained_replay_sequences:
+            missing_frames = f"frames {sequence} to {final_sequence} of {name}"
+            return Refusal(
+                "capacity", f"no reserved link leads from the former origin, which numbered {missing_frames}"
+            )
         received_count = sum(each >= sequence for each in self._data_plane.get_buffered_frames(self._channel))
         required_count = self.last_sequence - sequence + 1
         if viewer.retained_replay_sequences:  # It would get a gap from the retained frames to the replay limit.
