@@ -9,19 +9,22 @@ from unittest.mock import MagicMock
 import pytest
 
 from relaytree.node.io import poller
+from relaytree.node.io.reader import BatchReader
 from relaytree.node.io.tick import SchedulerTimes
-from relaytree.node.timing import MAX_ADMISSION_LAG_S, RECOVERY_BOUND_S
+from relaytree.node.timing import CHECK_INTERVAL_S, MAX_ADMISSION_LAG_S, MAX_LAG_S, RECOVERY_BOUND_S
 from relaytree.node.workers import request_queue
 from relaytree.node.workers.request_queue import RequestQueue
 
-POLL_DURATION_S = 0.01
+INPUT_BYTES_PER_S = 250e6
 ITERATION_DURATION_S = 0.0001
 
 
-class BusyRelay:
+class BusyRelay(BatchReader):
     """A real `Poller` on a clock that only work advances. Its links' input takes `forwarding_share` of the time."""
 
     def __init__(self, forwarding_share: float, monkeypatch) -> None:
+        super().__init__(MagicMock(), MagicMock())
+        self.check_duration_s = self._check_time_s = 0.0  # The core has work of this duration in each check.
         self.time_s = self.idle_time_s = self._read_time_s = self.max_lag_s = 0.0
         self.poll_count, self.has_unread_input, self._forwarding_share = 0, False, forwarding_share
         clock = SimpleNamespace(monotonic=lambda: self.time_s, thread_time=lambda: self.time_s - self.idle_time_s)
@@ -31,7 +34,7 @@ class BusyRelay:
         monkeypatch.setattr(poller, "read_scheduler_times", lambda: SchedulerTimes(0, 0, 0))
         monkeypatch.setattr(request_queue, "time", clock)
         monkeypatch.setattr(request_queue, "_read_runnable_time_s", clock.thread_time)
-        self._core = MagicMock(observe_time=clock.monotonic, process_events=lambda: math.inf)
+        self._core = MagicMock(observe_time=clock.monotonic, process_events=self._process_events)
         self._core.state.has_only_sparse_channels.return_value = self._core.state.checks.is_settled = False
         self._core.is_awaiting_answer.return_value = self._core.is_awaiting_tokens.return_value = False
 
@@ -57,14 +60,18 @@ class BusyRelay:
             await asyncio.sleep(0)
 
     def read_connections(self, _events, now_s: float) -> None:
-        lag_s, max_input_s = now_s - self._read_time_s, POLL_DURATION_S / self._forwarding_share
+        lag_s, max_input_s = now_s - self._read_time_s, self.compute_max_size() / INPUT_BYTES_PER_S
         self.max_lag_s, self.has_unread_input = max(self.max_lag_s, lag_s), lag_s > max_input_s
         self._read_time_s += min(lag_s, max_input_s)
         self.time_s += self._forwarding_share * min(lag_s, max_input_s)
         self.poll_count += 1
 
-    def adjust_poll_size(self, duration_s: float) -> None:
-        pass
+    def _process_events(self) -> float:
+        if self.time_s >= self._check_time_s:
+            self._check_time_s = self.time_s + CHECK_INTERVAL_S
+            self.time_s += self.check_duration_s
+        self._core.links.flush_start_s = self.time_s
+        return math.inf
 
 
 @pytest.mark.parametrize("forwarding_share", [0.3, 0.5, 0.6])
@@ -86,6 +93,22 @@ def test_burst_of_requests_delays_no_frame_of_a_busy_relay(forwarding_share: flo
     relay.run_until_complete(send_requests())
     assert relay.max_lag_s < MAX_ADMISSION_LAG_S
     assert max(answer_times_s) < request_queue.QUEUE_TIMEOUT_S
+
+
+@pytest.mark.parametrize("work_duration_s", [0.015, 0.03])
+@pytest.mark.parametrize("is_in_core", [False, True], ids=["event_loop", "core"])
+def test_other_work_does_not_limit_the_throughput_of_a_busy_relay(work_duration_s, is_in_core, monkeypatch) -> None:
+    """Examples are the accepts and forks of a burst of viewers, and the updates of many channels."""
+    relay = BusyRelay(0.6, monkeypatch)
+
+    async def run_other_work() -> None:
+        relay.check_duration_s, end_time_s = work_duration_s * is_in_core, relay.time_s + RECOVERY_BOUND_S
+        while relay.time_s < end_time_s:
+            relay.time_s += work_duration_s * (not is_in_core)
+            await relay.wait_until(lambda count=relay.poll_count: relay.poll_count > count)
+
+    relay.run_until_complete(run_other_work())
+    assert relay.max_lag_s < MAX_LAG_S
 
 
 def test_saturated_relay_runs_several_short_iterations_between_two_polls(monkeypatch) -> None:

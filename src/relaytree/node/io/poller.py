@@ -63,6 +63,7 @@ class Poller:
         self._next_poll_time_s = 0.0  # The earliest that the rate limit allows.
         self._request_time_s = 0.0  # The same for `schedule_poll`, which waits for no sparse node's tick.
         self._ticks = TickController()
+        self._forwarding_end_s = 0.0  # The previous poll's start, plus the duration of its reads and writes.
         self._cpu_time_s: float | None = None  # At the end of the previous poll, unless the core was settled.
         self._request_count = 0  # Calls of `schedule_poll` since the previous poll.
         self._yield_count, self._yield_end_cpu_time_s = 0, 0.0
@@ -123,8 +124,9 @@ class Poller:
         core, now_s = self._core, self._core.observe_time()
         if now_s >= self._ticks.adjustment_time_s:
             self.measure_load(now_s)
-        has_events = self._handle_events(now_s)
-        if time.monotonic() > now_s + SUSPICION_TIMEOUT_S:  # The process was paused, and children may have left.
+        self._reader.start_poll(now_s - self._forwarding_end_s)
+        has_events, read_end_s = self._handle_events(now_s), time.monotonic()
+        if read_end_s > now_s + SUSPICION_TIMEOUT_S:  # The process was paused, and children may have left.
             self._handle_events(core.observe_time())
         deadline_s = core.process_events()
         if core.state.checks.is_settled and not core.state.channel_deadlines_s:
@@ -138,7 +140,9 @@ class Poller:
             tick_s = max_tick_s = self._compute_tick_s(now_s)
             burst_s = POLL_BURST_COUNT * tick_s
         duration_s, self.has_unread_input = time.monotonic() - now_s, has_events and self._reader.has_unread_input
-        self._reader.adjust_poll_size(duration_s)
+        forwarding_duration_s = duration_s - (core.links.flush_start_s - read_end_s)
+        self._forwarding_end_s = now_s + forwarding_duration_s
+        self._reader.adjust_poll_size(forwarding_duration_s)
         if self.has_unread_input:
             tick_s = max_tick_s = burst_s = 0.0
         self._yield_count = _YIELDED_ITERATION_COUNT if duration_s > max_tick_s else 0

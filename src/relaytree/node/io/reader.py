@@ -15,7 +15,10 @@ from relaytree.node.io.receive_arena import MIN_READ_SIZE, ReceiveArena
 from relaytree.node.io.socket_state import SocketState
 
 # A node that cannot keep up reads less in each poll, so that it still answers its peers between two polls.
-_MAX_POLL_DURATION_S = 0.01
+_POLL_DURATION_S = 0.01
+# After other work, a poll may forward for this multiple of that work's duration, up to the second value. Otherwise
+# that work would limit the node's throughput. See journal/full-edge-bursts.md.
+_FORWARDING_TIME_RATIO, _MAX_POLL_DURATION_S = 4, 0.05
 _MIN_POLL_SIZE, _MAX_POLL_SIZE = 512 << 10, 16 << 20
 _MIN_SIZE_FACTOR, _MAX_SIZE_FACTOR = 0.5, 1.25  # One long poll, as for an epoch, then delays no frame.
 
@@ -42,7 +45,8 @@ class BatchReader:
         self._ciphertext_address = self._ciphertext.ctypes.data
         self._descriptors, self._state_addresses = array("q"), array("q")  # In the order of the descriptors.
         self._reads, self._events = array("q"), array("q")  # With a row for each connection.
-        self._poll_size = _MAX_POLL_SIZE
+        self._poll_size = _MAX_POLL_SIZE  # What the node forwards in `_POLL_DURATION_S`.
+        self._max_duration_s = _POLL_DURATION_S  # Of the present poll.
         self.has_unread_input = False  # The latest poll has reached its size.
 
     def add_connection(self, state: SocketState) -> None:
@@ -58,16 +62,25 @@ class BatchReader:
         index = self._descriptors.index(state.descriptor)
         del self._descriptors[index], self._state_addresses[index]
 
+    def start_poll(self, other_duration_s: float) -> None:
+        """`other_duration_s` is the time since the previous poll's start that was not spent on its reads and writes."""
+        duration_s = _FORWARDING_TIME_RATIO * other_duration_s
+        self._max_duration_s = min(max(duration_s, _POLL_DURATION_S), _MAX_POLL_DURATION_S)
+
+    def compute_max_size(self) -> int:
+        """Return how many bytes the present poll may read."""
+        return int(self._poll_size * self._max_duration_s / _POLL_DURATION_S)
+
     def adjust_poll_size(self, duration_s: float) -> None:
-        """`duration_s` is the work of the latest poll, with its writes."""
-        if duration_s > _MAX_POLL_DURATION_S or self._poll_size < _MAX_POLL_SIZE:
-            factor = _MAX_POLL_DURATION_S / max(duration_s, _MAX_POLL_DURATION_S / _MAX_SIZE_FACTOR)
+        """`duration_s` is that of the latest poll's reads and writes. A smaller poll would shorten no other work."""
+        if duration_s > self._max_duration_s or self._poll_size < _MAX_POLL_SIZE:
+            factor = self._max_duration_s / max(duration_s, self._max_duration_s / _MAX_SIZE_FACTOR)
             size = int(self._poll_size * max(factor, _MIN_SIZE_FACTOR))
             self._poll_size = min(max(size, _MIN_POLL_SIZE), _MAX_POLL_SIZE)
 
     def read_connections(self, events: Sequence[tuple[int, int]], now_s: float) -> None:
         """`events` is from epoll. All connections get an equal share of the poll's size, and then of the rest."""
-        arena, handler, remaining_size = self._arena, self._handler, self._poll_size
+        arena, handler, remaining_size = self._arena, self._handler, self.compute_max_size()
         requests, max_size = array("q", chain.from_iterable(events)), max(remaining_size // len(events), MIN_READ_SIZE)
         unfinished_requests: list[int] = []
         ended_descriptors = []

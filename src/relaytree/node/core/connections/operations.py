@@ -14,6 +14,7 @@ class LinkManager:
         self._node = node
         self.incoming = IncomingLinkManager(node, upstreams)
         self.outgoing = OutgoingLinkManager(node, downstreams)
+        self.flush_start_s = 0.0  # Of the latest flush.
 
     @property
     def token_wait_end_s(self) -> float:
@@ -39,6 +40,7 @@ class LinkManager:
 
     def flush_links(self, now_s: float, read_time_s: float) -> float:
         """Write what is queued. Return the delay until the next flush, which is infinite if nothing is left."""
+        self.flush_start_s = now_s
         delay_s = self.outgoing.flush_links(now_s, read_time_s)
         if self._node.pending_outboxes and not self.incoming.flush_outboxes():
             return 0.0
