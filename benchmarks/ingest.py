@@ -3,7 +3,7 @@
     python -m benchmarks.ingest [--profile busiest] [--format stream.ts] [--tls] [--duration 6] [--source DIRECTORY]
 
 Each picture is one write. `unwatched` excludes forwarding. `busiest` is the load of curlew's busiest origin; an edge
-takes every channel, and its viewers verify every byte.
+takes every channel, and its viewers verify every byte outside the PAT and the PMT, which the origin may repeat.
 """
 
 import argparse
@@ -22,6 +22,7 @@ import uvloop
 
 from benchmarks.edge.harness import Harness, measure_cpu, open_harness
 from benchmarks.edge.servers import CHANNEL, Relaytree
+from benchmarks.headend import remove_tables
 from relaytree.model.records import RecordKind, RecordParser, encode_record
 from relaytree.node.ingest.mpegts import Segment, TransportStreamSegmenter
 
@@ -80,12 +81,13 @@ async def verify_stream(session: aiohttp.ClientSession, url: str, clip: bytes, r
                 record_counts[record.kind] += 1
                 if record.kind in (RecordKind.GAP, RecordKind.END):
                     raise ValueError(f"a viewer got a record of kind {record.kind}: {record.payload!r}")
-                if offset is None and record.kind == RecordKind.FRAME and record.is_keyframe:
-                    offset = clip.index(record.payload)
-                if offset is not None and record.kind == RecordKind.FRAME:
-                    if not looped_clip.startswith(record.payload, offset):
-                        raise ValueError(f"frame {record.sequence} differs from the published bytes")
-                    offset = (offset + len(record.payload)) % len(clip)
+                if record.kind != RecordKind.FRAME or (offset is None and not record.is_keyframe):
+                    continue
+                payload = remove_tables(record.payload)[0]
+                offset = looped_clip.index(payload) if offset is None else offset
+                if not looped_clip.startswith(payload, offset):
+                    raise ValueError(f"frame {record.sequence} differs from the published bytes")
+                offset = (offset + len(payload)) % len(clip)
     raise ConnectionResetError("a stream has ended")
 
 
@@ -102,7 +104,7 @@ async def measure_origin(harness: Harness, profile: Profile, resource: str, argu
     server = harness.get_server("origin-0", deployment.tokens.publish)
     harness.start_process(publish_pictures, server, resource, profile, pictures)
     await asyncio.sleep(WARM_UP_S)
-    clip, record_counts = b"".join(picture.payload for picture in pictures), Counter()
+    clip, record_counts = remove_tables(b"".join(picture.payload for picture in pictures))[0], Counter()
     connector = aiohttp.TCPConnector(ssl=deployment.ssl_context, limit=0)
     async with aiohttp.ClientSession(connector=connector) as session, asyncio.TaskGroup() as group:
         urls = [
