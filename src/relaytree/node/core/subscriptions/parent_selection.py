@@ -88,7 +88,8 @@ def select_parent(
         parents += find_substitute_relays(node, channel)
     avoided_link, now_s = None, node.clock()
     for parent in (each for each in parents if each not in excluded_parents):
-        if not _depends_on_node(channel, parent) and (link := get_usable_link(node, channel, parent)) is not None:
+        is_independent = not _depends_on_node(channel, parent) or _can_supply_repair(channel, parent, demand)
+        if is_independent and (link := get_usable_link(node, channel, parent)) is not None:
             if not (link.is_avoided(now_s) or (link.capacity.is_lagging and is_new_load(channel))):
                 return link
             avoided_link = avoided_link or link
@@ -273,6 +274,13 @@ def _has_failed_primary_path(channel: Channel) -> bool:
     return any(
         each.kind is RequestKind.REPAIR and each.is_backup for each in channel.children.waiting_downstreams.values()
     )
+
+
+def _can_supply_repair(channel: Channel, peer: int, demand: Demand) -> bool:
+    """Return whether the child `peer` only waits to move here from another parent. That move yields to a repair."""
+    downstream = channel.children.waiting_downstreams.get(peer)
+    is_moving = downstream is not None and downstream.kind is RequestKind.MOVE and not downstream.hop_count
+    return is_moving and demand.kind is RequestKind.REPAIR
 
 
 def _depends_on_node(channel: Channel, peer: int) -> bool:
