@@ -144,7 +144,9 @@ class WorkerPool:
         ssl_context = None if settings.certificate is None else settings.certificate.get_context()
         self._has_backlog, previous_count = False, connection_count
         previous_time_s, self._accept_time_s = self._accept_time_s, time.monotonic()
-        for _ in range(_ACCEPT_BATCH_SIZE):
+        process_count = len(self.processes)
+        # A fork takes as long as several batches, so it ends this one.
+        for _ in itertools.takewhile(lambda _: len(self.processes) == process_count, range(_ACCEPT_BATCH_SIZE)):
             is_excess = connection_count >= settings.max_connection_count
             if is_excess and len(self._excess_transports) >= settings.max_excess_count:
                 self._set_accepting(False)  # Until a connection closes.
