@@ -153,17 +153,17 @@ class AdmissionResponse(RecordResponse):
 
 
 class ResponseGroup(SinkGroup):
-    """Writes a frame to all of its `RecordResponse`s through one group of `router`. Other sinks also get its stamp."""
+    """Writes a frame to all of its sinks through one group of `router`. Only a `RecordResponse` gets no stamp."""
 
     def __init__(self, router: FrameRouter, read_frame_times_us: Callable[[Buffer], tuple[int, int]]) -> None:
         super().__init__()
         self._router, self._read_frame_times_us = router, read_frame_times_us
-        self._id: int | None = None  # Set while a response is a member.
+        self._id: int | None = None  # Set while a response is a member, or another sink exists.
         self._separate_responses: dict[RecordResponse, None] = {}  # They are new, or wait for a keyframe.
         self._other_sinks: list[Sink] = []
 
     def get_id(self) -> int | None:
-        return None if self._separate_responses or self._other_sinks else self._id
+        return None if self._separate_responses else self._id
 
     def add_sink(self, sink: Sink) -> None:
         super().add_sink(sink)
@@ -171,6 +171,7 @@ class ResponseGroup(SinkGroup):
             self._separate_responses[sink] = None
         else:
             self._other_sinks.append(sink)
+            self._id = self._router.set_writer(self._id, self._write_to_other_sinks)
 
     def remove_sink(self, sink: Sink) -> None:
         super().remove_sink(sink)
@@ -179,10 +180,10 @@ class ResponseGroup(SinkGroup):
             del self._separate_responses[sink]
         else:
             self._other_sinks.remove(sink)
+            if not self._other_sinks and self._id is not None:
+                self._id = self._router.remove_writer(self._id)
 
     def write_frame(self, frame: Buffer) -> None:
-        for sink in self._other_sinks:
-            sink.write_frame(frame)
         if self._separate_responses:
             self._write_to_separate_responses(frame)
         if self._id is not None:
@@ -204,6 +205,10 @@ class ResponseGroup(SinkGroup):
         for sink in self.sinks:
             if isinstance(sink, RecordResponse) and sink.requires_keyframe:
                 self._separate_response(sink)
+
+    def _write_to_other_sinks(self, frame: Buffer) -> None:
+        for sink in self._other_sinks:
+            sink.write_frame(frame)
 
     def _separate_response(self, response: RecordResponse) -> None:
         if response not in self._separate_responses:

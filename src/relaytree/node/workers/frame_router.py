@@ -1,13 +1,14 @@
 """Sends each frame once to the workers that have streams of its *group*. The workers know the members."""
 
 from array import array
+from collections.abc import Callable
 from typing import Any
 
 import numpy as np
 
 from relaytree.jit.kernels import compile_kernel
 from relaytree.node.core.streams.steady_feeds import FRAME_FIELD_COUNT
-from relaytree.node.interface import Buffer
+from relaytree.node.interface import RECORD_OFFSET, Buffer
 from relaytree.node.io import native
 from relaytree.node.workers import messages
 from relaytree.node.workers.handle import CommandQueue, LocalQueue, ProcessQueue
@@ -66,6 +67,7 @@ class FrameRouter:
         self._groups = np.zeros(0, _GROUP_DTYPE)  # By id.
         self._group_bytes = self._groups.view(np.uint8)
         self._free_ids: list[int] = []
+        self._writers: dict[int, Callable[[Buffer], None]] = {}  # By group id. They take whole frames, with any stamp.
 
     def add_stream(self, group_id: int | None, queue: CommandQueue, connection_id: int) -> int:
         """Give the stream every later frame of a group, or of a new one if `group_id` is None. Return the id."""
@@ -88,13 +90,25 @@ class FrameRouter:
             self._process_queue = None
         if not group["process_count"]:
             self.clear_history(group_id)
-        if group["process_count"] or group["local_count"]:
-            return group_id
-        self._free_ids.append(group_id)
-        return None
+        return self._release_unused_id(group_id)
+
+    def set_writer(self, group_id: int | None, write_frame: Callable[[Buffer], None]) -> int:
+        """Like `add_stream`, for a function in this process."""
+        group_id = self._allocate_id() if group_id is None else group_id
+        self._writers[group_id] = write_frame
+        return group_id
+
+    def remove_writer(self, group_id: int) -> int | None:
+        """Like `remove_stream`."""
+        del self._writers[group_id]
+        return self._release_unused_id(group_id)
 
     def write_records(self, data: Buffer, records: "array[int]") -> None:
         """Implements `steady_feeds.WriteRecords`."""
+        for index in range(0, len(records), FRAME_FIELD_COUNT) if self._writers else ():
+            if (write_frame := self._writers.get(records[index])) is not None:
+                offset = records[index + 1]
+                write_frame(data[offset - RECORD_OFFSET : offset + records[index + 2]])
         if (queue := self._process_queue) is not None:
             store, stored_records = queue.store, records[:]
             memory, end = store.reserve_space(sum(records[2::FRAME_FIELD_COUNT]))
@@ -120,6 +134,13 @@ class FrameRouter:
         rows = group["history"].take(range(end - min(max_count, end, _HISTORY_LENGTH), end), axis=0, mode="wrap")
         min_number = store.requested_number - store.retained_report_count + _HISTORY_MARGIN_COUNT
         return [offset for offset, report_number in rows.tolist() if report_number >= min_number]
+
+    def _release_unused_id(self, group_id: int) -> int | None:
+        group = self._groups[group_id]
+        if group["process_count"] or group["local_count"] or group_id in self._writers:
+            return group_id
+        self._free_ids.append(group_id)
+        return None
 
     def _allocate_id(self) -> int:
         if not self._free_ids:
