@@ -1,8 +1,11 @@
-"""The cost of changes to a large group of streams, which the relay process makes between two frames."""
+"""A group of streams, whose changes the relay process makes between two frames."""
 
 import time
+from array import array
 from types import SimpleNamespace
+from unittest.mock import Mock
 
+from relaytree.node.interface import RECORD_OFFSET
 from relaytree.node.output.responses import RecordResponse, ResponseGroup, StreamCounters
 from relaytree.node.workers.frame_router import FrameRouter
 from relaytree.node.workers.messages import SetGroup, StreamFormat
@@ -38,3 +41,27 @@ def measure_cpu_time_per_stream_s(stream_count: int) -> float:
 async def test_cost_of_adding_and_removing_a_stream_does_not_grow_with_the_group() -> None:
     small_s, large_s = (min(measure_cpu_time_per_stream_s(count) for _ in range(3)) for count in (250, 16_000))
     assert large_s < 10 * small_s
+
+
+async def test_packager_gets_each_steady_frame_once_beside_streams_that_come_and_go() -> None:
+    packaged_frames, frames = [], [create_frame(sequence, 0) for sequence in range(1, 5)]
+    queue = SimpleNamespace(add_command=lambda _command: None, write_records=lambda _command: None)
+    router, packager = FrameRouter(queue), Mock(write_frame=packaged_frames.append)
+    group = ResponseGroup(router, lambda _frame: (0, 400_000))
+    response = RecordResponse(SimpleNamespace(connection_id=0, worker=SimpleNamespace(queue=queue)), StreamCounters())
+    response.start_body(StreamFormat(True, 0, 0, 0.2, 32), lambda: None)
+
+    def write_steady_frame(frame: bytes) -> None:
+        fields = group.get_id(), 10 + RECORD_OFFSET, len(frame) - RECORD_OFFSET, 0, 400_000
+        router.write_records(bytes(10) + frame + bytes(10), array("q", fields))
+
+    group.add_sink(packager)
+    write_steady_frame(frames[0])
+    group.add_sink(response)
+    group.write_frame(frames[1])
+    write_steady_frame(frames[2])
+    group.remove_sink(response)
+    write_steady_frame(frames[3])
+    assert packaged_frames == frames
+    group.remove_sink(packager)
+    assert group.get_id() is None

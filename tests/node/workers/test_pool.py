@@ -1,4 +1,5 @@
 import asyncio
+import contextlib
 import mmap
 import os
 import signal
@@ -9,6 +10,7 @@ from types import SimpleNamespace
 
 import aiohttp
 import pytest
+from yarl import URL
 
 from relaytree.node.interface import RECORD_OFFSET
 from relaytree.node.io.frame_store import BLOCK_SIZE_BYTES, FrameStore
@@ -51,6 +53,18 @@ async def test_worker_process_starts_only_for_a_large_audience_and_stops_when_id
         await edge.client.close()
         await wait_until(lambda: process.child.process.returncode is not None)
         assert (process.child.process.returncode, edge.node.pool.processes, edge.node.pool.failure_count) == (0, [], 0)
+
+
+async def test_burst_of_connections_forks_one_worker_in_each_iteration(one_viewer_per_worker) -> None:
+    async with serve_live_edge(max_worker_count=3) as edge:
+        url, worker_pool = URL(edge.node.url), edge.node.pool
+        with contextlib.ExitStack() as stack:
+            for _ in range(4):
+                stack.enter_context(socket.create_connection((url.host, url.port)))
+            worker_pool.accept_connections()
+            assert len(worker_pool.processes) <= 1
+            await wait_until(lambda: sum(len(worker.transports) for worker in worker_pool.list_workers()) == 4)
+            assert len(worker_pool.processes) == 3
 
 
 @pytest.mark.parametrize("signal_number", [signal.SIGKILL, signal.SIGSTOP])
