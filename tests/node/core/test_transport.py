@@ -111,6 +111,23 @@ async def test_relay_that_is_paused_just_before_its_write_sends_nothing_after_th
         assert read_transmitted_size(connection.socket) == sent_size > 0
 
 
+async def test_origin_writes_to_its_links_while_publishers_keep_its_event_loop_busy(addresses):
+    async with serve_nodes([create_node(index, addresses) for index in range(3)], addresses) as (origin, _, child):
+        await assert_delivery(origin, listener := await watch_channel(child))
+        shaper, sequences = origin.state.outgoing_links[1].shaper, []
+
+        def has_written_within_one_iteration() -> bool:
+            write_count = shaper.write_count
+            for _ in range(10):
+                sequences.append(origin.publish_frame(0, b"payload", 0, 0))
+                time.sleep(0.005)
+            return shaper.write_count > write_count
+
+        await wait_until(has_written_within_one_iteration)  # A pause of this process postpones the write.
+        await wait_until(lambda: listener.frames.keys() >= set(sequences))
+        assert [sequence for sequence in listener.frames if sequence in sequences] == sequences
+
+
 def read_transmitted_size(tcp_socket) -> int:
     return TCP_INFO_BYTES_SENT.unpack(
         tcp_socket.getsockopt(socket.IPPROTO_TCP, socket.TCP_INFO, TCP_INFO_BYTES_SENT.size)

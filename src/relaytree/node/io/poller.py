@@ -51,6 +51,7 @@ class Poller:
     def __init__(self, core: ForwardingCore) -> None:
         self.deferrable_cpu_time_s = 0.0
         self.has_unread_input = False  # After the latest poll.
+        self.poll_time_s = 0.0  # When that poll began.
         self._core = core
         self._loop = asyncio.get_running_loop()
         self._epoll = select.epoll()
@@ -61,6 +62,7 @@ class Poller:
         self._timer: asyncio.Handle | None = None
         self._timer_time_s = math.inf
         self._next_poll_time_s = 0.0  # The earliest that the rate limit allows.
+        self._interim_flush_time_s = math.inf  # Finite once a published frame has found the next poll overdue.
         self._request_time_s = 0.0  # The same for `schedule_poll`, which waits for no sparse node's tick.
         self._ticks = TickController()
         self._forwarding_end_s = 0.0  # The previous poll's start, plus the duration of its reads and writes.
@@ -90,6 +92,19 @@ class Poller:
         self._request_count += 1
         if self._timer_time_s > self._request_time_s and not self._is_closed:
             self._set_timer(self._request_time_s)
+
+    def is_interim_flush_due(self) -> bool:
+        """Return whether publishers have kept an overdue poll waiting for another `MAX_LOADED_TICK_S`.
+
+        A socket and a token bucket take little at once, so rare writes would limit a link's rate.
+        See journal/bugs/HE1-rare-writes-of-a-busy-origin.md.
+        """
+        if (now_s := time.monotonic()) < self._timer_time_s:
+            return False
+        is_due = now_s >= self._interim_flush_time_s
+        if is_due or self._interim_flush_time_s == math.inf:
+            self._interim_flush_time_s = now_s + MAX_LOADED_TICK_S
+        return is_due
 
     def measure_load(self, now_s: float) -> None:
         if now_s >= self._ticks.adjustment_time_s:
@@ -124,6 +139,7 @@ class Poller:
         core, now_s = self._core, self._core.observe_time()
         if now_s >= self._ticks.adjustment_time_s:
             self.measure_load(now_s)
+        self.poll_time_s, self._interim_flush_time_s = now_s, math.inf
         self._reader.start_poll(now_s - self._forwarding_end_s)
         has_events, read_end_s = self._handle_events(now_s), time.monotonic()
         if read_end_s > now_s + SUSPICION_TIMEOUT_S:  # The process was paused, and children may have left.

@@ -22,7 +22,7 @@ from relaytree.node.core.links import handshake
 from relaytree.node.core.links.handshake import Handshake, Hello
 from relaytree.node.core.state import OutgoingLink
 from relaytree.node.core.wire import LinkProtocolError
-from relaytree.node.interface import Buffer, ViewerLoad
+from relaytree.node.interface import Buffer, FrameSource, ViewerLoad
 from relaytree.node.io.connections import (
     BBR_CHECK_INTERVAL_S,
     BBR_RESTART_INTERVAL_S,
@@ -102,6 +102,14 @@ class NetworkNode(ForwardingCore):
         super().apply_update(update)
         self._epoch_adoption.set()
         self._epoch_adoption.clear()
+
+    def publish_frame(
+        self, channel: int, payload: Buffer, flags: int, origin_time_us: int, source: FrameSource | None = None
+    ) -> int | Refusal:
+        if self._poller.is_interim_flush_due():
+            self._origin.batch.forward_frames()
+            self.links.flush_links(time.monotonic(), read_time_s=self._poller.poll_time_s)
+        return super().publish_frame(channel, payload, flags, origin_time_us, source)
 
     def admit_channel(self, channel: int, viewer_count: int) -> Refusal | None:
         self._poller.measure_load(time.monotonic())  # A node without channels has no polls.

@@ -51,6 +51,7 @@ LIVE_FRAGMENT_DURATION_S = 0.005
 MIN_LIVE_FRAGMENT_BYTES = 32768
 
 _LIVE_KINDS = MessageKind.FRAME, MessageKind.LIVE_FRAGMENT
+_CONTROL_KIND = int(MessageKind.CONTROL)
 
 
 class Connection(Protocol):
@@ -190,7 +191,10 @@ class Shaper(ShaperState):
 
     def remove_backlog_frames(self, retained_channels: Container[int] = ()) -> list[Buffer]:
         """Remove the frames of the backlog, except for its first message. Return the last message of each."""
-        if not self._backlog:
+        channels = {
+            message[1] << 8 | message[2] for message in islice(self._backlog, 1, None) if message[0] != _CONTROL_KIND
+        }
+        if all(channel in retained_channels for channel in channels):  # As at each check of a full socket.
             return []
         first_message, *messages = self._backlog
         keys = list(map(_get_frame_key, messages))
