@@ -274,6 +274,12 @@ class Checker:
         for session in record.sessions:
             channel, previous, is_marked, previous_s = session["channel"], None, False, session["start_s"]
 
+            parts = [row for row in session["media"] if row[1].count(".") == 2]
+            indexes = [int(row[1].partition(".")[0]) for row in parts]
+            first_names = {
+                parts[i][1] for i in range(2, len(parts)) if parts[i][4] and indexes[i - 1] > indexes[i - 2] + 1
+            }
+
             def is_excused(time_s, duration_s, session=session):
                 cutoffs = record.list_cutoffs(session, time_s - duration_s, time_s)
                 return cutoffs or record.list_recent_faults(session, time_s, duration_s)
@@ -281,6 +287,10 @@ class Checker:
             for time_s, name, checksum, is_gap, is_discontinuous in session["media"]:
                 is_part, is_marked = name.count(".") == 2, is_marked or is_gap or is_discontinuous
                 self.counts["HLS parts" if is_part else "HLS segments"] += 1
+                # A new origin's first playlist begins with a gap that stands for no frame.
+                if is_gap and f"{int(name.partition('.')[0]) + 1}.0.ts" in first_names and name.endswith(".0.ts"):
+                    self.add_result("(HLS placeholder)", time_s, name, session)
+                    continue
                 if is_gap:
                     kind = "(HLS gap)" if is_excused(time_s, 8 if is_part else 12) else "1 hls_gap"
                     self.add_result(kind, time_s, name, session)

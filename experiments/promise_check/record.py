@@ -40,6 +40,14 @@ class Record:
             if "exit_s" in fault:  # A killed process heals when it starts.
                 times_s = [event["time_s"] for event in starts if event["process"] in fault["names"]]
                 fault["end_s"] = max((t for t in times_s if t < fault["end_s"] + 2), default=fault["end_s"])
+            # A restarted origin has a channel again at its publisher's next keyframe.
+            fault["heals_s"] = {
+                publisher["channel"]: next(
+                    (t for t in publisher["send_times_s"].values() if t > fault["end_s"]), math.inf
+                )
+                for publisher in self.publishers
+                if "exit_s" in fault and publisher["origin"] in fault["names"]
+            }
         is_control = [fault["names"][0].startswith(("planner", "frontend")) for fault in self.faults]
         self.outages = [
             fault for fault, flag in zip(self.faults, is_control, strict=True) if flag and fault["names"][1:]
@@ -94,9 +102,12 @@ class Record:
 
     def list_cutoffs(self, request, first_s, last_s):
         """Return the faults of the interval that leave the pair no path. Any metro has trunks around one fault."""
-        faults = [fault for fault in self.data_faults if fault["start_s"] <= last_s and fault["end_s"] >= first_s]
-        origins = self.origins[request["channel"]]
-        return [fault for fault in faults if request["edge"] in fault["names"] or origins <= set(fault["names"])]
+        channel, edge_faults, origin_faults = request["channel"], [], []
+        for fault in self.data_faults:
+            if fault["start_s"] <= last_s and fault["heals_s"].get(channel, fault["end_s"]) >= first_s:
+                edge_faults += [fault] * (request["edge"] in fault["names"])
+                origin_faults += [fault] * (fault["names"][0] in self.origins[channel])
+        return edge_faults + origin_faults * (self.origins[channel] == {fault["names"][0] for fault in origin_faults})
 
     def is_outage(self, time_s):
         """A restarted replica counts 2 s after its start, and the exemptions last for 2 s more."""
