@@ -14,3 +14,23 @@ One host with 32 vCPUs carries about 6,000 of curlew's 500,000 pairs on 1,216 re
 Six edges with 180 pairs each took 0.065 core per edge on the development host. The borrowed machines run cold Python 3 to 5 times as slowly
 ([many-machines.md](many-machines.md)). So 100,000 pairs should take 150 to 200 of their vCPUs, and 32 machines with 8 are the smallest set that is likely to fit.
 The size for all pairs follows from that run.
+
+## The kick-off at full bitrate
+
+The layout is that of [many-machines.md](many-machines.md): 25 edges with 8 vCPUs, 16 origins with 3, three planners with 4, and 14 ms between sites.
+`prepare --seed 41 --channel-stride 3 --skip-s 120`, then `run --frame-traces DATA/frames --connection-factor 1`. One run of each release, on the same machines.
+
+| first 60 s | 5a5796e | 493d9b7c |
+| --- | ---: | ---: |
+| frames a second | 547,000 | 548,000 |
+| late frames | 3.7% | 3.2% |
+| streams ended | 11,987 | 9,210 |
+| refusals | 11,746 | 11,212 |
+| longest stall, s | 17 | 56 |
+| edges' cores | 25.2 | 21.5 |
+| vCPUs taken by other tenants | 33 | 46 |
+
+**The target of no ended stream is missed, and these machines cannot show whether it can be met.** Five edges lost 3 to 4 of their 8 vCPUs to other tenants;
+the earlier rounds lost 0.3 on average. Plain TCP of 500 Mbit/s between the edges of one metro had a p99 round trip of 125 to 434 ms, and each edge needs about 700.
+The first sheds came in that metro, at a node that received 69 of 160 Mbit/s. I first took the result for a regression, which the run of 5a5796e excludes.
+The longer stalls are not explained: some viewers were refused for most of the run, while a node's measured ingress stayed just below its requirement.
