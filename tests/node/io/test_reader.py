@@ -42,6 +42,17 @@ def test_slow_polls_read_less_of_each_connection_and_quick_ones_more():
         assert not reader.has_unread_input
 
 
+def test_idle_time_does_not_enlarge_a_poll_whose_cost_is_unmeasured():
+    """The replays of many joins cost ten times as much for each byte as steady frames."""
+    reader = Reader()
+    initial_size = reader.compute_max_size()
+    reader.start_poll(other_duration_s=1.0)
+    assert reader.compute_max_size() == initial_size
+    reader.adjust_poll_size(0.04)
+    reader.start_poll(other_duration_s=0.0)
+    assert reader.compute_max_size() == initial_size // 2
+
+
 def test_connection_that_a_handler_removes_is_not_read_again():
     """Its descriptor and its state may already be released when the poll continues in the next block."""
     reader = Reader()

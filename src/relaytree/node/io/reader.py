@@ -64,8 +64,10 @@ class BatchReader:
 
     def start_poll(self, other_duration_s: float) -> None:
         """`other_duration_s` is the time since the previous poll's start that was not spent on its reads and writes."""
-        duration_s = _FORWARDING_TIME_RATIO * other_duration_s
-        self._max_duration_s = min(max(duration_s, _POLL_DURATION_S), _MAX_POLL_DURATION_S)
+        duration_s = min(_FORWARDING_TIME_RATIO * other_duration_s, _MAX_POLL_DURATION_S)
+        # No poll exceeds `_MAX_POLL_SIZE`, because an idle node has that `_poll_size` without any measurement.
+        duration_s = min(duration_s, _POLL_DURATION_S * _MAX_POLL_SIZE / self._poll_size)
+        self._max_duration_s = max(duration_s, _POLL_DURATION_S)
 
     def compute_max_size(self) -> int:
         """Return how many bytes the present poll may read."""
