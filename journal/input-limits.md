@@ -35,5 +35,18 @@ The request pacer remains, because one read can hold 200 pipelined requests.
 **Costs.** A publisher's read of 20 KB takes 4.7 µs more in isolation. `benchmarks.ingest` gave 116, 140 and 109 µs per picture before, and 148, 118 and 131 after
 this and other changes; the machine was too busy to resolve the difference.
 
-**Not solved.** An edge paces neither accepts nor handshakes by these budgets, because they look like a kick-off. In `edge-headers`, 14,000 clients reconnect whenever
-they are closed: the running stream stayed within 333 ms and the memory at 180 MiB, but 5 of 8 joins at that edge failed.
+## Edges (IN2)
+
+An edge paces neither accepts nor handshakes by these budgets, because they look like a kick-off. In `edge-headers`, 14,000 clients send
+incomplete headers, and reconnect whenever they are closed. Their input shared the queue of the viewers' requests, which expired behind it.
+
+Without TLS, on four CPUs that the flood and two other test clusters also used:
+
+| option | failed joins of 8, in each run | decision |
+| --- | --- | --- |
+| before | 5, 6 | |
+| Pace the addresses whose connections closed without a token | 2, 2, in earlier runs | Left out: HTTPS viewers behind the same proxy would wait behind the flood. |
+| Incomplete input gets the time that requests leave | 2, 1 | Left out: the flood then takes all spare time, and a request in two reads waits behind it. |
+| **Incomplete input gets 10% of the time, and joins the request that completes it** | 2, 2 | Chosen. The last two or three joins of each run took about 50 ms. |
+
+**Not solved.** All failures fell into the first 6 s, in which the edge accepts and reads the 14,000 connections for the first time.

@@ -298,7 +298,10 @@ class WorkerPool:
                 if isinstance(event, messages.Closed):
                     self._remove_transport(transport)
                     self._set_accepting(True)
-                elif transport in worker.new_transports and transport.scan_for_end_of_headers(event.data):
+                elif transport in worker.new_transports:
+                    if not transport.scan_for_end_of_headers(event.data):
+                        self.requests.add_incomplete_input(transport, event.data)
+                        continue
                     del worker.new_transports[transport]
                 self._request_duration_s += EVENT_DURATION_S
                 self.requests.add_event(transport, event.data if isinstance(event, messages.Received) else None, now_s)
