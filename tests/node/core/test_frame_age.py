@@ -1,14 +1,17 @@
 """The age of a frame on unrelated monotonic clocks."""
 
 import random
+from array import array
 
 import pytest
 from msgspec.structs import replace
 
+from relaytree.model.node_plan import NO_NODE
 from relaytree.node.core.links.clock_offset import ClockOffsetEstimator
 from relaytree.node.core.wire import Heartbeat, encode_frame
 from relaytree.node.origin_clocks import OriginClocks
 from tests.support.forwarding.checks import DELAY_BOUND_S, assert_late_then_ended
+from tests.support.forwarding.overlay import DEFAULT_CHANNEL, Overlay
 from tests.support.forwarding.publishers import VIDEO, RelayChain, create_pictures
 from tests.support.forwarding.small_clusters import start_cluster
 from tests.support.planning import create_trunk
@@ -45,6 +48,20 @@ def test_first_ping_after_a_reboot_of_the_source_replaces_the_offset(new_offset_
     exchange_ping(estimator, 1000, 77, 0.02, 0.02)
     exchange_ping(estimator, 1060, new_offset_s, 0.03, 0.03)
     assert estimator.offset_ms == pytest.approx(1000 * new_offset_s, abs=3)
+
+
+def test_preemption_before_a_read_does_not_change_the_offset():
+    overlay = Overlay(2, [DEFAULT_CHANNEL], max_delay_s=0.01)
+    overlay.set_plan([{1: (0, NO_NODE)}], 10_000)
+    overlay.start_publishers()
+    overlay.network.run_for(1.0)
+    overlay.add_viewer(1, 0)
+    overlay.network.run_for(3.0)
+    parent, child = (overlay.get_process(node).core for node in range(2))
+    link, heartbeat = child.state.incoming_links[0], parent.state.create_heartbeat(parent.state.outgoing_links[1])
+    offset_ms, poll_time_s = link.clock.offset_ms, child.state.clock() - 0.5
+    child.links.incoming.receive_from_sources(heartbeat, array("q", [link.address, 0, len(heartbeat)]), poll_time_s)
+    assert link.clock.offset_ms == pytest.approx(offset_ms, abs=10)
 
 
 def test_frames_of_two_origins_have_comparable_times():

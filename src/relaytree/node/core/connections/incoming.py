@@ -198,7 +198,8 @@ class IncomingLinkManager:
         if heartbeat.is_slow or link.lag.is_heartbeat_late(node.overload.cpu.host_delay_s):
             node.overload.record_queue_sign(now_s)
             node.checks.request_check(now_s)
-        if link.clock.record_heartbeat(heartbeat, now_s):
+        # `now_s` precedes the read. After a preemption between the two, it can precede the heartbeat's send time too.
+        if link.clock.record_heartbeat(heartbeat, node.clock()):
             for upstream in link.upstreams.values():
                 clock_notices.adopt_parent_offsets(node, upstream)
         if heartbeat.is_slow and not node.overload.is_shortage_widespread(now_s):
