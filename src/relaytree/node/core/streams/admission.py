@@ -7,7 +7,6 @@ excess frame either: the next frames may have low priority too, and would starve
 
 import math
 import statistics
-from bisect import bisect_left
 from collections.abc import Iterable
 from itertools import pairwise
 
@@ -52,9 +51,8 @@ class Admission:
         self.has_publisher: bool | None = None  # None until a frame or a keepalive arrives.
         self.upstream_refusal: Refusal | None = None
         self.grant_time_s = math.inf  # Of the first grant since `upstream_refusal`.
-        # The sequence numbers and ingest times of the buffered or announced frames, read once in a `select_starts`.
-        self._frame_times_s: list[tuple[int, float]] | None = None
-        self._frame_interval_s = 0.0  # Their median, or 0 if there are too few.
+        self._is_interval_current = False  # It is measured at most once in a `select_starts`.
+        self._frame_interval_s = 0.0  # The median of the buffered or announced frames, or 0 if there are too few.
         self._jitter_share = 1.0  # The relative error of that interval.
         self._starved_sequence = -1  # The newest frame that a refused replay has waited for.
 
@@ -69,7 +67,7 @@ class Admission:
 
         A gap precedes the first frame if the two numbers differ. `live_sequence` is the next live frame, if known.
         """
-        self._frame_times_s = None
+        self._is_interval_current = False
         # The grant tells which frames have expired.
         if self.last_sequence < 0 or self._data_plane.get_overload(self._channel) is not None:
             return []
@@ -226,7 +224,7 @@ class Admission:
                 sequence += 1
             first_sequence, max_age_s = viewer.after_sequence + 1, REPLAY_DURATION_S + now_s - viewer.request_time_s
             if sequence < replay_limit:
-                self._read_frame_times()
+                self._measure_frame_interval()
                 interval_s = self._frame_interval_s or 1 / self._definition.fps
                 if (expiry_time_s := self._data_plane.find_expiry_time_s(self._channel, sequence)) is None:
                     expiry_time_s = now_s - CHECK_INTERVAL_S - (replay_limit - sequence) * interval_s
@@ -258,29 +256,38 @@ class Admission:
         )
         return now_s >= max(min_time_s, deadline_s)
 
-    def _read_frame_times(self) -> list[tuple[int, float]]:
-        if self._frame_times_s is None:
-            frames = self._data_plane.get_buffered_frames(self._channel)
-            clocks = self._data_plane.get_origin_clocks(self._channel)
-            times_us = {key: clocks.read_ingest_time_us(frame) for key, frame in frames.items()}
-            times_us |= self._data_plane.get_announced_times_us(self._channel)
-            self._frame_times_s = sorted((key, time_us / 1e6) for key, time_us in times_us.items())
-            intervals_s = [new[1] - old[1] for old, new in pairwise(self._frame_times_s) if new[0] == old[0] + 1]
-            is_measured = len(intervals_s) >= _MIN_INTERVAL_COUNT
+    def _measure_frame_interval(self) -> None:
+        if not self._is_interval_current:
+            times_s = [(sequence, self._read_ingest_time_s(sequence)) for sequence in sorted(self._list_sequences())]
+            intervals_s = [new[1] - old[1] for old, new in pairwise(times_s) if new[0] == old[0] + 1]
+            is_measured, self._is_interval_current = len(intervals_s) >= _MIN_INTERVAL_COUNT, True
             self._frame_interval_s = max(statistics.median_low(intervals_s), 0.0) if is_measured else 0.0
             self._jitter_share = CHECK_INTERVAL_S / max(sum(intervals_s), CHECK_INTERVAL_S)
-        return self._frame_times_s
+
+    def _list_sequences(self) -> set[int]:
+        """Return the sequence numbers of the buffered or announced frames."""
+        sequences = set(self._data_plane.get_buffered_frames(self._channel))  # This also expires announcements.
+        return sequences.union(self._data_plane.get_announced_times_us(self._channel))
 
     def _compute_age_s(self, sequence: int, is_extrapolated: bool) -> float:
         """Return how much older than the newest frame the first buffered or announced one from `sequence` on is.
 
         `is_extrapolated` adds the frames between the two at the recent frame rate, which they may not have had.
         """
-        times_s = self._read_frame_times()
-        if (index := bisect_left(times_s, (sequence, -math.inf))) == len(times_s):
+        sequences = self._list_sequences()
+        if (first_sequence := min((other for other in sequences if other >= sequence), default=None)) is None:
             return 0.0
-        buffered_sequence, time_s = times_s[index]
-        return times_s[-1][1] - time_s + is_extrapolated * (buffered_sequence - sequence) * self._frame_interval_s
+        age_s = self._read_ingest_time_s(max(sequences)) - self._read_ingest_time_s(first_sequence)
+        if is_extrapolated:
+            self._measure_frame_interval()
+            age_s += (first_sequence - sequence) * self._frame_interval_s
+        return age_s
+
+    def _read_ingest_time_s(self, sequence: int) -> float:
+        if (time_us := self._data_plane.get_announced_times_us(self._channel).get(sequence)) is None:
+            frame = self._data_plane.get_buffered_frames(self._channel)[sequence]
+            time_us = self._data_plane.get_origin_clocks(self._channel).read_ingest_time_us(frame)
+        return time_us / 1e6
 
     def _describe_missing_start(self, viewer: Viewer, timeout_s: float) -> Refusal:
         name, sequence = self._definition.name, self._get_first_sequence(viewer, None)
