@@ -5,9 +5,11 @@ import random
 
 import pytest
 
+from relaytree.node.core.check_schedule import CheckSchedule
 from relaytree.node.core.links.cpu_pressure import SAMPLE_INTERVAL_S, CpuPressure, CpuTimes
 from relaytree.node.core.links.join_limiter import REFUSAL_RETENTION_S, JoinLimiter
-from relaytree.node.timing import SUSPICION_TIMEOUT_S
+from relaytree.node.io.tick import MIN_TICK_S, compute_min_ticks
+from relaytree.node.timing import CHECK_INTERVAL_S, SUSPICION_TIMEOUT_S
 
 SLICE_COUNT, CHANNEL_COUNT = 20, 10
 
@@ -59,6 +61,32 @@ def test_only_a_lasting_and_harmful_shortage_stops_joins(
 def test_node_with_short_waits_notices_the_run_queue_of_its_host(idle_share, expected_count):
     host = Host()
     host.add_samples(4, 0.002, idle_share=idle_share, runnable_count=14.0)
+    assert host.count_admitted_joins() == expected_count
+
+
+def test_run_queue_of_other_cpus_is_no_shortage():
+    host = Host()
+    host.add_samples(10, 0.0002, runnable_count=14.0)
+    assert (host.count_admitted_joins(), host.pressure.host_delay_s) == (100, 0)
+
+
+@pytest.mark.parametrize(
+    ("idle_share", "runnable_count", "is_crowded"), [(0.1, 4.0, True), (0.25, 4.0, False), (0.1, 1.5, False)]
+)
+def test_long_run_queue_and_little_idle_time_lengthen_ticks_and_checks(idle_share, runnable_count, is_crowded):
+    host, checks = Host(), CheckSchedule()
+    host.add_samples(12, 0.002, idle_share=idle_share, runnable_count=runnable_count)
+    checks.set_crowding_delay(host.pressure.crowding_delay_s)
+    checks.set_deadline(0.0, 0.0)
+    assert (checks.deadline_s > CHECK_INTERVAL_S) == is_crowded
+    assert (min(compute_min_ticks(host.pressure.crowding_delay_s)) > MIN_TICK_S) == is_crowded
+    assert (host.pressure.host_delay_s > 0) == is_crowded
+
+
+@pytest.mark.parametrize(("delay_share", "expected_count"), [(0.5, 100), (0.9, 0)])
+def test_crowded_host_refuses_joins_once_frames_have_little_slack(delay_share, expected_count):
+    host = Host()
+    host.add_samples(12, 0.002, delay_share, idle_share=0.1, runnable_count=4.0)
     assert host.count_admitted_joins() == expected_count
 
 

@@ -497,6 +497,9 @@ class ForwardingCore:
         poll_lag_s = max(0.0, self._poll_interval_s - HEARTBEAT_INTERVAL_S) if self._was_polling else 0.0
         deadline_s = min(deadline_s, self._shedder.check_load(poll_lag_s, now_s))
         self._poll_interval_s, self._was_polling = math.inf, deadline_s <= now_s
+        if (delay_s := node.overload.cpu.crowding_delay_s) and (self._may_be_origin() or node.has_pending_repair()):
+            delay_s = 0.0  # An origin's checks measure its stalls, after which it expects a burst.
+        node.checks.set_crowding_delay(delay_s)
         node.checks.set_deadline(min(deadline_s, self._pause_end_s + PAUSE_RECOVERY_TIMEOUT_S), now_s)
 
     def _expire_frames(self, elapsed_s: float, now_s: float) -> None:

@@ -28,6 +28,7 @@ from relaytree.node.io.tick import (
     MAX_TICK_S,
     MIN_TICK_S,
     TickController,
+    compute_min_ticks,
     read_scheduler_times,
 )
 from relaytree.node.io.writer import BatchWriter
@@ -64,7 +65,7 @@ class Poller:
         self._next_poll_time_s = 0.0  # The earliest that the rate limit allows.
         self._interim_flush_time_s = math.inf  # Finite once a published frame has found the next poll overdue.
         self._request_time_s = 0.0  # The same for `schedule_poll`, which waits for no sparse node's tick.
-        self._ticks = TickController()
+        self._ticks, self._min_ticks = TickController(), compute_min_ticks(0.0)
         self._forwarding_end_s = 0.0  # The previous poll's start, plus the duration of its reads and writes.
         self._cpu_time_s: float | None = None  # At the end of the previous poll, unless the core was settled.
         self._request_count = 0  # Calls of `schedule_poll` since the previous poll.
@@ -111,11 +112,12 @@ class Poller:
             run_time_ns, wait_time_ns, slice_count = read_scheduler_times()
             self._ticks.adjust_tick(now_s, run_time_ns, wait_time_ns)
             node = self._core.state
-            node.leaf_tick_s = self._ticks.leaf_tick_s
             node.is_batching = self._ticks.relay_tick_s > MAX_TICK_S and node.has_only_sparse_channels()
             required_s = time.thread_time() - self.deferrable_cpu_time_s
             times = CpuTimes(required_s, wait_time_ns / 1e9, slice_count, *read_host_load())
             self._core.record_cpu_times(times, now_s)
+            self._min_ticks = compute_min_ticks(node.overload.cpu.crowding_delay_s)
+            node.leaf_tick_s = max(self._ticks.leaf_tick_s, self._min_ticks.leaf_s)
             self.arena.release_idle_blocks(now_s)
 
     def close(self) -> None:
@@ -147,10 +149,12 @@ class Poller:
         deadline_s = core.process_events()
         if core.state.checks.is_settled and not core.state.channel_deadlines_s:
             tick_s, burst_s, self._cpu_time_s = self._ticks.tick_s, POLL_BURST_COUNT * MIN_TICK_S, None
-            max_tick_s = self._ticks.relay_tick_s if core.state.active_outgoing_links else self._ticks.leaf_tick_s
+            relay_tick_s = max(self._ticks.relay_tick_s, self._min_ticks.relay_s)
+            max_tick_s = relay_tick_s if core.state.active_outgoing_links else core.state.leaf_tick_s
         elif core.state.is_batching:  # A short tick for each join would take the CPU time that all of them wait for.
             is_urgent = self._ticks.unsettled_tick_s <= MAX_TICK_S and core.state.has_pending_repair()
-            tick_s = max_tick_s = MIN_TICK_S if is_urgent else self._ticks.unsettled_tick_s
+            tick_s = MIN_TICK_S if is_urgent else max(self._ticks.unsettled_tick_s, self._min_ticks.relay_s)
+            max_tick_s = tick_s
             burst_s, self._cpu_time_s = POLL_BURST_COUNT * MIN_TICK_S, None
         else:
             tick_s = max_tick_s = self._compute_tick_s(now_s)
@@ -185,12 +189,13 @@ class Poller:
         previous_cpu_time_s, self._cpu_time_s = self._cpu_time_s, time.thread_time()
         cpu_duration_s = 0.0 if previous_cpu_time_s is None else self._cpu_time_s - previous_cpu_time_s
         is_waiting = self._core.is_awaiting_answer() or self._core.is_awaiting_tokens()
-        tick_s = MIN_TICK_S if is_waiting else max(self._ticks.tick_s, EXTENDED_TICK_S)
+        tick_s = max(self._ticks.tick_s, self._min_ticks.dense_s, EXTENDED_TICK_S)
+        tick_s = self._min_ticks.waiting_s if is_waiting else tick_s
         tick_s = self._ticks.extend_busy_tick_s(tick_s, cpu_duration_s)
         # A full socket holds only `UNSENT_DURATION_S` of its link's rate, so a long tick would cap that rate.
         links = self._core.state.active_outgoing_links
         if tick_s > MAX_LOADED_TICK_S and any(link.shaper.is_socket_limited(poll_time_s) for link in links):
-            return MIN_TICK_S
+            return self._min_ticks.waiting_s
         return tick_s
 
     def _is_origin(self) -> bool:

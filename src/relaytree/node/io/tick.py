@@ -14,6 +14,9 @@ MAX_LEAF_TICK_S, MAX_RELAY_TICK_S = 0.065, 0.045
 RELAY_WAIT_RATIO = 1.5
 # Above this multiple, a node with only sparse channels has a relay's tick even during a join or a repair.
 UNSETTLED_WAIT_RATIO = 12.0
+# On a crowded host, each kind of tick is at least a share of `CpuPressure.crowding_delay_s`, up to a duration. Fewer
+# polls are what ends a saturation, and a run queue of that length delays frames by more. See journal/cpu-admission.md.
+_CROWDED_TICKS = (0.12, MAX_TICK_S), (0.15, 0.035), (0.3, 0.06), (0.6, 0.12)  # In the order of `MinTicks`.
 EXTENDED_TICK_S = 0.006  # Unless a request or a frame waits.
 # Work above a share of a tick extends the next, up to a duration, so that each system call moves more frames. The
 # planner's scheduling delay grows with a node's load too. See journal/tick-batching.md.
@@ -33,6 +36,17 @@ class SchedulerTimes(NamedTuple):
     run_time_ns: int
     wait_time_ns: int
     slice_count: int
+
+
+class MinTicks(NamedTuple):
+    waiting_s: float  # While a request or a frame waits.
+    dense_s: float
+    relay_s: float
+    leaf_s: float
+
+
+def compute_min_ticks(crowding_delay_s: float) -> MinTicks:
+    return MinTicks(*(min(max(share * crowding_delay_s, MIN_TICK_S), max_s) for share, max_s in _CROWDED_TICKS))
 
 
 def read_scheduler_times(pid: int | str = "self") -> SchedulerTimes:

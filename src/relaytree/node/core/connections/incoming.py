@@ -110,7 +110,8 @@ class IncomingLinkManager:
             link.bottleneck.record_read(link.parser.missing_size > 0, now_s)
             if link.parser.missing_size:
                 self.partial_links.add(link)
-                self._node.overload.record_queue_sign(now_s)
+                if not self._node.overload.cpu.crowding_delay_s:  # Only a late heartbeat is a sign then.
+                    self._node.overload.record_queue_sign(now_s)
             else:
                 self.partial_links.discard(link)
         if self._errors:

@@ -29,6 +29,8 @@ _SURPLUS_SHARE, _REPORT_TOLERANCE = 0.9, 0.1
 
 
 def record_poll(node: NodeState, channel: Channel, requested_kbps: int, kind: KeepaliveKind) -> None:
+    if node.overload.cpu.crowding_delay_s and not (requested_kbps or channel in node.spare_polls):
+        return  # The host has probably delayed the publisher, and all channels of its origin would be polled at once.
     now_s, sequence = node.clock(), channel.buffer.last_sequence + 1
     poll = node.spare_polls.setdefault(channel, SparePoll(start_s=now_s))
     if requested_kbps or poll.requested_kbps:

@@ -2,6 +2,8 @@
 
 The process's own core is *full* above `MAX_UTILIZATION`. Its host is *contended* if each wake-up has to wait for a CPU,
 which bursts also cause on a host that is half idle. A contended host is *saturated* once it has no idle time left.
+A *crowded* host is close to that, and has a long run queue. A short delay could then start enough checks, polls and
+repairs to keep it saturated, so all of its nodes expect delays, and do less optional work as the queue grows.
 """
 
 import math
@@ -18,8 +20,12 @@ _CONTENDED_WAIT_S, _MAX_WAIT_S = 0.003, 0.025
 # Of its moving average, on a host without idle time. The second applies above `_MAX_DELAY_SHARE`.
 _MAX_LASTING_WAIT_S, _MAX_DELAYING_WAIT_S = 0.008, 0.004
 # The waits of single processes differ tenfold, so some would never notice. This count is the same for all of them.
-_MAX_RUNNABLE_COUNT = 6.0
-_MIN_IDLE_SHARE = 0.025
+_MAX_RUNNABLE_COUNT, _MIN_CROWDED_RUNNABLE_COUNT = 6.0, 2.0
+# It includes the tasks of other CPUs and those that yield to the process, so it applies only above this multiple of the
+# process's time on a CPU as its time in the run queue.
+_MIN_WAIT_RATIO = 1.5
+_MIN_IDLE_SHARE, _MAX_CROWDED_IDLE_SHARE = 0.025, 0.15
+_DELAY_PER_RUNNABLE_TASK_S = 0.04
 _HALF_LIFE_S = 2 * SAMPLE_INTERVAL_S  # Of the moving averages.
 _LONGEST_WAIT_FACTOR = 40  # The scheduler delays a process in proportion to its work, as for an epoch.
 _MAX_DELAY_SHARE = 0.8
@@ -42,10 +48,11 @@ class CpuPressure:
         self._name = name
         self.sample_time_s = self._busy_end_s = -math.inf
         self._times = CpuTimes(0.0, 0.0, 0)
-        self._wait_sum_s = self._slice_sum = 0.0  # Decaying sums.
+        self._wait_sum_s = self._run_sum_s = self._slice_sum = 0.0  # Decaying sums.
         self.wait_s = self._lasting_wait_s = 0.0  # The mean of the latest sample, and the moving average.
         self._idle_share = self._lasting_idle_share = 1.0
         self._runnable_count = 0.0  # A moving average.
+        self.crowding_delay_s = 0.0  # The `host_delay_s` that the run queue of a crowded host implies, or 0.
         self.delay_share = 0.0  # The recent maximum over the node's streams. It is measured only during contention.
         self._sign_end_s = self._saturation_end_s = -math.inf
         self._saturation: Refusal | None = None  # Of the latest sample.
@@ -61,7 +68,7 @@ class CpuPressure:
         The process probably shares its CPUs with its peers, and suspicions and probes would keep the host saturated.
         """
         wait_s = max(self.wait_s, self._lasting_wait_s)
-        return _LONGEST_WAIT_FACTOR * wait_s if wait_s > _CONTENDED_WAIT_S else 0.0
+        return max(_LONGEST_WAIT_FACTOR * wait_s if wait_s > _CONTENDED_WAIT_S else 0.0, self.crowding_delay_s)
 
     @property
     def round_trip_delay_s(self) -> float:
@@ -90,13 +97,18 @@ class CpuPressure:
         decay = math.pow(0.5, interval_s / _HALF_LIFE_S)
         wait_duration_s, slice_count = times.wait_s - previous.wait_s, times.slice_count - previous.slice_count
         self._wait_sum_s = decay * self._wait_sum_s + wait_duration_s
+        self._run_sum_s = decay * self._run_sum_s + utilization * interval_s
         self._slice_sum = decay * self._slice_sum + slice_count
         self._lasting_wait_s = self._wait_sum_s / max(self._slice_sum, _MIN_SLICE_COUNT)
         self.wait_s = wait_duration_s / slice_count if slice_count >= _MIN_SLICE_COUNT else self._lasting_wait_s
         self._idle_share = min((times.idle_s - previous.idle_s) / interval_s, 1.0)
         self._lasting_idle_share = decay * self._lasting_idle_share + (1 - decay) * self._idle_share
-        self._runnable_count = decay * self._runnable_count + (1 - decay) * times.runnable_count
-        delay_share = measure_delay_share() if self.is_host_contended else 0.0
+        runnable_count = times.runnable_count if self._wait_sum_s > _MIN_WAIT_RATIO * self._run_sum_s else 0.0
+        self._runnable_count = decay * self._runnable_count + (1 - decay) * runnable_count
+        self.crowding_delay_s = 0.0
+        if self._lasting_idle_share < _MAX_CROWDED_IDLE_SHARE and self._runnable_count > _MIN_CROWDED_RUNNABLE_COUNT:
+            self.crowding_delay_s = _DELAY_PER_RUNNABLE_TASK_S * max(self._runnable_count, runnable_count)
+        delay_share = measure_delay_share() if self.is_host_contended or self.crowding_delay_s else 0.0
         self.delay_share = max(delay_share, _DELAY_DECAY_FACTOR * min(self.delay_share, 1.0))
         if self._is_sample_saturated():
             self._lasting_idle_share = min(self._idle_share, self._lasting_idle_share)
@@ -112,6 +124,10 @@ class CpuPressure:
 
     def is_host_saturated(self, now_s: float) -> bool:
         return now_s < self._saturation_end_s
+
+    def is_host_full(self, now_s: float) -> bool:
+        """Return whether a join would delay running streams. Long ticks can leave a crowded host some idle time."""
+        return self.is_host_saturated(now_s) or (self.crowding_delay_s > 0 and self.delay_share > _MAX_DELAY_SHARE)
 
     def get_refusal(self, now_s: float) -> Refusal | None:
         """Return why the node takes no join or move now, or None."""

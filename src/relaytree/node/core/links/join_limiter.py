@@ -5,9 +5,9 @@ host's idle time above a reserve, which bounds the sum. The most watched of the 
 also the cheapest, because a nearby node carries them.
 
 state    joins                        ends when
-free     unlimited                    a saturation refuses a join
+free     unlimited                    a full host refuses a join
 limited  one for each token; none     the rate, which multiplies while idle time is ample, is high; or
-         while the host is saturated  no join has been refused for `REFUSAL_RETENTION_S`
+         while the host is full       no join has been refused for `REFUSAL_RETENTION_S`
 """
 
 import math
@@ -72,14 +72,14 @@ class JoinLimiter:
         return refusal
 
     def _find_refusal(self, viewer_count: int, now_s: float) -> Refusal | None:
-        if self._cpu.is_host_saturated(now_s):
+        if is_full := self._cpu.is_host_full(now_s):
             # The nodes of a host must not admit in step.
             self._token_count = min(self._token_count, 1.0) if self._is_limited else self._generator.random()
             self._is_limited = True
         if (refusal := self._cpu.get_refusal(now_s)) is not None or not self._is_limited:
             return refusal
         has_token = self._token_count >= 1 and self._cpu.available_share > _RESERVED_IDLE_SHARE
-        if not has_token or self._token_count < 1 + self._count_preceding_joins(viewer_count):
+        if is_full or not has_token or self._token_count < 1 + self._count_preceding_joins(viewer_count):
             return self._cpu.describe_saturation()
         return None
 

@@ -450,6 +450,7 @@ class Origin:
             0 <= now_s - stream.source.stall_time_s < REPLAY_DURATION_S
             and channel.stream.has_publisher
             and not stream.is_end_pending
+            and not self._node.overload.cpu.crowding_delay_s
             and self._node.plan.can_publish(channel.index)
             and not self.has_standby_publisher(channel.index)
         )

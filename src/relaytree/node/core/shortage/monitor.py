@@ -128,7 +128,7 @@ class QueueMonitor:
         link.lag.is_sensitive = node.overload.ingress.measured.get_kbps(now_s) < math.inf
         read_state = link.received_size, link.receive_time_s, link.parser.missing_size > 0
         lag_s = link.lag.sample_lag_s(*read_state, max(link.row.limit_kbps, load_kbps), now_s)
-        if lag_s < node.overload.cpu.host_delay_s and not link.bottleneck.has_split_messages(now_s):
+        if 0 < lag_s < node.overload.cpu.host_delay_s and not link.bottleneck.has_split_messages(now_s):
             lag_s = 0.0  # Whole messages have waited for a CPU, which says nothing about the link.
         link.bottleneck.record_sample(link.received_size, link.lag.unfiltered_lag_s, now_s)
         if (bottleneck_kbps := link.bottleneck.measure_capacity_kbps()) < load_kbps:
