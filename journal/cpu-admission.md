@@ -41,10 +41,50 @@ nodes were limited, and its 14 ends are from that burst.
 
 A run of 100 s on a quiet host (seed 47) **failed**. It had 6,650 live pairs at time 0 with 5 ends, and 8,300 at 35 s, always with 6 to 8% idle time. At 45 s it collapsed:
 8,800 streams ended, and 4,600 pairs were live again 50 s later. Longer ticks hold the idle share near 7% over that whole range, so a reserve of 4.5% never stopped the joins.
-The reserve is now 9%. **No run has measured that.** The run queue may be the better signal for the rate too; its values in that range were not recorded.
+With a reserve of 9% (seed 53, with a sampling profiler), 4,000 to 4,500 pairs were live without an end until 63 s. Then some 60 nodes stalled for 0.2 s, for an
+unknown reason. That started a collapse of 12 s with 3,000 ends. So no reserve is enough: the host has two stable states at the same load.
 
-A collapse is still not stopped early. Retries of a channel that was first requested under 10 s ago, and repairs, bypass the limit. On 300 nodes, 500 such requests a second
-failed at parents while only 100 to 250 were refused at once.
+## Two stable states
+
+Cores that the edges used in that run. The host had 3 idle cores before the collapse.
+
+| work | before | in the collapse | why |
+| --- | ---: | ---: | --- |
+| checks of links and queues | 1.3 | 4.7 | A late heartbeat or a split message starts samples at 20 Hz, and ends the long ticks of a settled node. |
+| control messages | 0.6 | 1.6 | A publisher that is 50 ms late causes a keepalive. Each is a poll for spare rate, which the whole tree answers twice. |
+| frames outside the compiled path | 0.3 | 1.2 | They are late. |
+| updates of channels | 0.1 | 0.7 | Suspicions and repairs. |
+| viewers' requests | 0.0 | 0.4 | The retries of ended streams, which had been the first suspect. |
+| all | 16.6 | 21.3 | |
+
+Shedding hardly helps here. A pair costs about 1.2 ms a second and its refused client 0.3 ms, while 2,400 pairs with 23,000 refused clients already take 85% of the host.
+
+On 300 nodes with 30 to 50 frames a second, the feedback is the short tick. Waits for a CPU make bursts, bursts wait for tokens, and a frame that waits for tokens
+selects the 5 ms tick. In a collapse, waiting resumes also read the time of every buffered frame at each arrival, which took 3 cores.
+
+### The crowded host
+
+A host is crowded below 15% idle time and above two runnable tasks for each CPU. Each task then stands for 40 ms of expected delay. From that one value follow the
+tolerance for late messages, the shortest check interval and the shortest ticks, so the work falls as the queue grows. Polls of idle channels, speculative rate requests and
+split messages as signs of a queue are skipped. Origins and pending repairs keep the short check interval.
+
+One run each. The second machine had other tenants, and its vCPUs' waits are given in seconds for the whole run.
+
+| version | 1,216 nodes, 26,000 pairs requested | 300 nodes, a site's loss and then the planners': unserved time |
+| --- | --- | --- |
+| before | The collapse above. Second machine (114 s): collapsed in the ramp, 9,554 ends. | Second machine: 26% (1 s) and 65% (13 s), invalid |
+| tolerance, checks and polls only | Collapsed at -5 s, 7,300 ends. The constant loads cost 8% more in this run. Checks took 1.8 cores in the collapse. | 45%, invalid |
+| also the ticks, and cheap waiting resumes | Passed for 50 s: 5,963 live, 17 ends, although 32 busy processes ran for 0.3 s. Second machine (12 s): 10,255 live, but 719 ends in the ramp and over 1% late. | 1.0%; second machine 1.3% (30 s). Valid, but frames were late during the joins. |
+
+So the ticks are the gain. A further run of the last row (166 s of waits) was void, and found a `KeyError` in the new code for resumes, which is fixed.
+
+Long ticks keep some time idle while frames approach their bound, so the faster machine admitted too much. An edge of a crowded host now also stops joins once one of its
+streams uses 80% of its bound, and a leaf's longest tick is 120 ms instead of 150 ms.
+
+Limiting all nodes as soon as the queue is long was not tried. Most of the first 4,000 pairs are admitted by nodes that are not yet limited, and the limited rate is about 1% a second.
+
+The run queue is that of the whole machine. A node on two CPUs once refused a join because of the other CPUs' tasks, with a wait of 0.2 ms. The queue now counts only
+if the process waits 1.5 times as long as it runs.
 
 ## Refusals
 
