@@ -10,6 +10,9 @@ RATE_TOLERANCE_KBPS = 1.0
 DELAY_TOLERANCE_MS = 0.01
 # Only the frames behind a large burst wait for the whole queue delay of a link.
 TYPICAL_QUEUE_DELAY_MS = 30.0
+# Scene headroom counts as spare too, so most relays have some toward their standby and from another site. A deputy's
+# link from another site has at least this share of the most spare of its local links.
+MIN_DEPUTY_SPARE_SHARE = 0.5
 NO_LOAD: Load = (0.0, 0.0, 0.0)
 
 

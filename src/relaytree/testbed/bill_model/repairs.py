@@ -11,6 +11,7 @@ from numpy.typing import NDArray
 
 from relaytree.jit.compilation import njit
 from relaytree.model import admission
+from relaytree.model.admission import MIN_DEPUTY_SPARE_SHARE
 from relaytree.model.node_plan import BACKUP_TREE, NO_NODE, PRIMARY_TREE
 from relaytree.planning.tables.state import to_int
 from relaytree.testbed.bill_model.subscriptions import (
@@ -51,21 +52,37 @@ def find_unrepaired_pairs(overlay: Overlay, is_edge: NDArray[np.bool_]) -> Index
 
 
 @njit(cache=True)
+def _get_spare_kbps(overlay: Overlay, link: int) -> int:
+    if link == NO_LINK:
+        return 0
+    return to_int(overlay.links[link].limit_kbps) - to_int(overlay.links[link].join_limit_kbps)
+
+
+@njit(cache=True)
 def _list_parents(overlay: Overlay, tables: _Tables, channel: int, node: int) -> list[int]:
-    """Return the two planned parents in the order of a repair, and then the other sources with failure spare."""
+    """Return the two planned parents in the order of a repair, and then those of `find_fallback_parents`."""
     primary, backup = (
         get_planned_parent(overlay, channel, node, PRIMARY_TREE),
         get_planned_parent(overlay, channel, node, BACKUP_TREE),
     )
     subscription, site = overlay.subscriptions[channel, node], overlay.nodes[node].site
     is_on_backup_path = subscription.user_count > 0 and subscription.parent != primary
-    local_sources, remote_sources = [0][:0], [0][:0]
+    local_links, remote_sources, remote_spare_kbps = [(0, 0)][:0], [0][:0], 0  # A local link is (-spare, source).
     for index in tables.incoming_links[tables.incoming_offsets[node] : tables.incoming_offsets[node + 1]]:
-        link = overlay.links[index]
-        if link.join_limit_kbps < link.limit_kbps and link.source != primary and link.source != backup:
-            (local_sources if overlay.nodes[link.source].site == site else remote_sources).append(to_int(link.source))
+        source, spare_kbps = to_int(overlay.links[index].source), _get_spare_kbps(overlay, index)
+        if spare_kbps <= 0 or source in (primary, backup):
+            continue
+        if overlay.nodes[source].site == site:
+            local_links.append((-spare_kbps, source))
+        else:
+            remote_sources.append(source)
+            remote_spare_kbps = max(remote_spare_kbps, spare_kbps)
+    local_links.sort()
+    local_sources = [source for _, source in local_links]
     is_standby = backup == NO_NODE or overlay.nodes[backup].site != site
-    others = remote_sources + local_sources if is_standby else local_sources + remote_sources
+    is_deputy = _get_spare_kbps(overlay, find_link(overlay.links, overlay.link_offsets, node, backup)) > 0
+    is_deputy &= remote_spare_kbps >= -MIN_DEPUTY_SPARE_SHARE * (local_links[0][0] if local_links else 0)
+    others = remote_sources + local_sources if is_standby or is_deputy else local_sources + remote_sources
     return ([primary, backup] if is_on_backup_path else [backup, primary]) + others
 
 

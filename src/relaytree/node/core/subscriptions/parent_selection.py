@@ -4,7 +4,7 @@ import math
 from collections.abc import Container
 from typing import NamedTuple
 
-from relaytree.model.admission import add_load, can_admit_load
+from relaytree.model.admission import MIN_DEPUTY_SPARE_SHARE, add_load, can_admit_load
 from relaytree.model.node_plan import NO_NODE, Link
 from relaytree.model.rate_requests import Purpose
 from relaytree.model.sizing import compute_channel_load
@@ -173,8 +173,12 @@ def _is_primary_path_reversed(node: NodeState, channel: Channel) -> bool:
     )
 
 
+def _get_spare_kbps(row: Link) -> int:
+    return row.limit_kbps - row.join_limit_kbps
+
+
 def _has_failure_spare(row: Link) -> bool:
-    return row.join_limit_kbps < row.limit_kbps
+    return _get_spare_kbps(row) > 0
 
 
 def _get_repair_deadline_s(channel: Channel) -> float:
@@ -190,11 +194,11 @@ def requires_fallback(node: NodeState, channel: Channel) -> bool:
     return is_cut_off or is_refused or _has_fallback_request(channel)
 
 
-def _is_deputy_or_standby(node: NodeState, channel: Channel) -> bool:
-    """A deputy has a link with failure spare to its standby."""
+def _is_deputy_or_standby(node: NodeState, channel: Channel, local_spare_kbps: int, remote_spare_kbps: int) -> bool:
+    """A deputy has a link with failure spare to its standby. The rates are the most spare of an incoming link."""
     backup = channel.route.parents[1]
-    link = node.outgoing_links.get(backup)
-    return backup not in node.plan.site_edges or (link is not None and _has_failure_spare(link.row))
+    link, is_fed = node.outgoing_links.get(backup), remote_spare_kbps >= MIN_DEPUTY_SPARE_SHARE * local_spare_kbps
+    return backup not in node.plan.site_edges or (is_fed and link is not None and _has_failure_spare(link.row))
 
 
 def _find_sources_with_spare(node: NodeState, channel: Channel) -> list[int]:
@@ -219,16 +223,20 @@ def find_fallback_parents(node: NodeState, channel: Channel) -> list[int]:
     nodes, origin = plan.directory.nodes, plan.get_assignment(channel.index).node
     sites = [nodes[each].site for each in (plan.index, *reversed(plan.get_sources(channel.index))) if each != NO_NODE]
     sources = _find_sources_with_spare(node, channel)
-    deputies = [source for source in sources if nodes[source].site in sites]
+    spares_kbps = {source: _get_spare_kbps(links[source].row) for source in sources if nodes[source].site in sites}
+    local_sources = [source for source in spares_kbps if nodes[source].site == sites[0]]
+    remote_sources = [source for source in spares_kbps if nodes[source].site != sites[0]]
+    # The deputy's link has the most spare. Another relay would repair the channel on the spare of its own pairs.
+    local_sources.sort(key=lambda source: (source == origin, -spares_kbps[source]))
+    max_spares_kbps = (max(map(spares_kbps.__getitem__, group), default=0) for group in (local_sources, remote_sources))
+    has_deadline = _get_repair_deadline_s(channel) < math.inf
+    bypasses = [source for source in sources if has_deadline and nodes[source].site not in sites]
+    bypasses.sort(key=lambda source: (source != origin, links[source].row.fixed_delay_ms))
     # A deputy has a source in another site. Its local ones are relays, whose spare is for their own channels.
-    if _is_deputy_or_standby(node, channel):
-        deputies = [source for source in deputies if nodes[source].site != sites[0]] or deputies
-    else:  # The spare of a link from another site may be only scene headroom or a floor.
-        deputies.sort(key=lambda source: nodes[source].site != sites[0])
-    if _get_repair_deadline_s(channel) == math.inf:
-        return deputies
-    bypasses = [source for source in sources if nodes[source].site not in sites]
-    return deputies + sorted(bypasses, key=lambda source: (source != origin, links[source].row.fixed_delay_ms))
+    # A gateway with a wide trunk link looks like a deputy, so they remain as the last choice.
+    if remote_sources and _is_deputy_or_standby(node, channel, *max_spares_kbps):
+        return remote_sources + bypasses + local_sources
+    return local_sources + remote_sources + bypasses
 
 
 def find_substitute_relays(node: NodeState, channel: Channel) -> list[int]:
