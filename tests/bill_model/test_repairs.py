@@ -52,10 +52,20 @@ def test_every_edge_failure_fits_after_any_number_of_joins(seed):
     assert find_unrepaired_pairs(network.overlay, IS_EDGE).tolist() == []
 
 
-def test_every_edge_failure_fits_after_an_outage_of_20_s_in_the_kick_off():
+def simulate_kick_off_outage(kind, is_steered=False):
     scenario = generate_scenario(replace(SCENARIO_PARAMETERS["curlew"], duration_s=60, flash_start_s=5), seed=1)
-    video = VideoSettings(kind=VideoKind.VBR)
-    settings = SimulationSettings(55, outage_start_s=35, outage_duration_s=20, delay_check_count=0, video=video)
-    outage = simulate_scenario(scenario, settings).outage
+    settings = SimulationSettings(55, outage_start_s=35, outage_duration_s=20, delay_check_count=0)
+    return simulate_scenario(scenario, replace(settings, video=VideoSettings(kind=kind), is_steered=is_steered)).outage
+
+
+@pytest.mark.parametrize("kind", [VideoKind.VBR, VideoKind.PERIODIC])
+def test_every_edge_failure_fits_after_an_outage_of_20_s_in_the_kick_off(kind):
+    outage = simulate_kick_off_outage(kind)
     assert outage.served_join_count == outage.join_count > 5000
+    assert outage.unrepaired_pair_count == 0
+
+
+def test_every_edge_failure_fits_the_steered_pairs_that_were_planned_after_the_last_sizing():
+    outage = simulate_kick_off_outage(VideoKind.VBR, is_steered=True)
+    assert outage.served_join_count > 500
     assert outage.unrepaired_pair_count == 0

@@ -37,11 +37,12 @@ from relaytree.planning.moves.overlaps import Moves
 from relaytree.planning.origins.failover import OriginFailover, OriginInputs
 from relaytree.planning.origins.tree_moves import set_active_origins
 from relaytree.planning.planner import Planner
+from relaytree.planning.protection.failure_spare import raise_leaf_spare
 from relaytree.planning.protection.heals import compute_resume_rates_kbps
 from relaytree.planning.result import DrainProgress, PlanResult, PlanStatistics
 from relaytree.planning.routing.refusals import create_refusals, find_unserved_pairs
 from relaytree.planning.routing.relief import Relief
-from relaytree.planning.settings import PlannerSettings
+from relaytree.planning.settings import PlannerSettings, Protection
 from relaytree.planning.strategy import Strategy
 from relaytree.planning.tables.route_tables import encode_routes
 from relaytree.planning.tables.state import ACTIVE, ADMITTED, WATCHED
@@ -718,6 +719,8 @@ class PlanningEngine:
             self._is_headroom_stale, self._last_sizing_s, is_sized = False, now_s, True
         elif self._is_headroom_stale and not self._schedule.has_job:
             self._schedule.start_job(self._iterate_headroom(self._is_renewal_due), Cause.HEADROOM)
+        if self._settings.protection != Protection.NONE:
+            raise_leaf_spare(planner.network)
         return is_sized
 
     def _find_unreported_nodes(self) -> NDArray[np.bool_]:

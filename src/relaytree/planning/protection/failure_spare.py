@@ -13,6 +13,7 @@ from functools import partial
 import numpy as np
 from numpy.typing import NDArray
 
+from relaytree.model.admission import RATE_TOLERANCE_KBPS
 from relaytree.model.node_plan import INGRESS, NO_NODE
 from relaytree.model.sizing import LOAD_FIELDS
 from relaytree.planning.jit.parallel import map_batches
@@ -111,6 +112,27 @@ def iterate_protection(
         for field in (*FAILURE_FIELDS, "worst_lane_count"):
             network.state.headrooms[field][rows] = np.max([result[field] for result in results], axis=0)
         _size_protection(network.state, rows)
+
+
+def raise_leaf_spare(network: Network) -> None:
+    """Cover the failure of each parent of the edges that have no join headroom and no child, between two sizings.
+
+    At the other edges, the join headroom is the spare of the pairs that the latest sizing did not have.
+    """
+    state, links = network.state, network.links
+    is_leaf = (state.nodes["arrival_share"] < 0) & (state.nodes["local_backup"] < INGRESS)
+    if not is_leaf.any():
+        return
+    links = links[links["branch_count"] > 0]
+    is_leaf[links["source"]] = False
+    links = links[is_leaf[links["target"]] & state.nodes["is_edge"][links["source"]]]
+    backups = state.nodes["local_backup"][links["target"]]
+    rows = state.link_indexes[backups, links["target"]]
+    is_short = (rows != NO_LINK) & (backups != links["source"])
+    is_short &= links["rate_kbps"] > state.headrooms["worst_rate_kbps"][rows] + RATE_TOLERANCE_KBPS
+    for failure_field, field in zip(FAILURE_FIELDS, LOAD_FIELDS, strict=True):
+        np.maximum.at(state.headrooms[failure_field], rows[is_short], links[field][is_short])
+    _size_protection(state, rows[is_short].astype(np.int64))
 
 
 def set_standby_queue_delay(network: Network, fastest_ms: NDArray[np.float64]) -> None:
