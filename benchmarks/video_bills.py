@@ -7,7 +7,7 @@ contain it, such as `bill/`, `correlated/` or `steered/`. Each case is a `relayt
 import multiprocessing
 import tempfile
 from concurrent.futures import ProcessPoolExecutor
-from dataclasses import dataclass, field
+from dataclasses import dataclass, field, replace
 from pathlib import Path
 from typing import Annotated, Any
 
@@ -15,6 +15,7 @@ import msgspec
 import numpy as np
 import typer
 
+from benchmarks.ladders import RENDITION_COUNT, generate_ladder_scenario
 from benchmarks.unseen_scenarios import create_scenario
 from relaytree.model.scenario import Scenario
 from relaytree.planning.engine import compile_kernels
@@ -32,7 +33,7 @@ OUTAGE = {"outage_start_s": 180.0, "outage_duration_s": 20.0}  # In the kick-off
 @dataclass(frozen=True)
 class Case:
     content: str = VBR_TRACES  # A VideoKind, or a pattern of trace files.
-    scenario: str = "curlew"  # A built-in name, `curlew-40min` or a backbone.
+    scenario: str = "curlew"  # A built-in name, `curlew-40min`, `ladders` or a backbone.
     seed: int = 1
     video: dict[str, Any] = field(default_factory=dict)  # Fields of VideoSettings.
     settings: dict[str, Any] = field(default_factory=dict)  # Fields of SimulationSettings.
@@ -51,10 +52,17 @@ CASES = {
     "unseen/seed-8-mixed": Case(MIXED_TRACES, seed=8),
     "unseen/germany50-mixed": Case(MIXED_TRACES, "sndlib-germany50", 9),
     "unseen/janos-us-ca": Case(scenario="sndlib-janos-us-ca", seed=10),
-    **{f"outage/seed-{seed}": Case(seed=seed, settings=OUTAGE) for seed in (141, 142, 143)},
-    "outage/steered": Case(seed=144, settings={"is_steered": True, **OUTAGE}),
-    "outage/periodic": Case("periodic", seed=135, settings=OUTAGE),
-    "outage/curlew-300": Case(scenario="curlew-300", seed=136, settings=OUTAGE),
+    **{
+        f"outage/{name}-{seed}": replace(case, seed=seed, settings={**case.settings, **OUTAGE})
+        for name, case in {
+            "seed": Case(),
+            "steered": Case(settings={"is_steered": True}),
+            "periodic": Case("periodic"),
+            "programs": Case(scenario="ladders", video={"channels_per_feed": RENDITION_COUNT}),
+            "curlew-300": Case(scenario="curlew-300"),
+        }.items()
+        for seed in (201, 202, 203)
+    },
     "outage/x264": Case("frames_x264/*", seed=137, settings=OUTAGE),
     "outage/germany50": Case(MIXED_TRACES, "sndlib-germany50", 9, settings=OUTAGE),
     "outage/janos-us-ca": Case(scenario="sndlib-janos-us-ca", seed=10, settings=OUTAGE),
@@ -76,6 +84,8 @@ HEADERS = (
 
 
 def load_case_scenario(data_directory: Path, case: Case) -> Scenario:
+    if case.scenario == "ladders":
+        return generate_ladder_scenario(case.seed)
     parameters = {**SCENARIO_PARAMETERS, "curlew-40min": ScenarioParameters(duration_s=2400)}.get(case.scenario)
     if parameters is None:
         return create_scenario(data_directory, case.scenario, case.seed, ScenarioParameters.duration_s)

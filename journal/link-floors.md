@@ -45,3 +45,12 @@ streams have their last late frames at that moment too, so one trace's surge is 
   copies. Their covariance is now discounted.
 - Requesting temporary rate for the backlog expected 0.25 s ahead. With feeds of 4 the late pairs went from 10 to 9, and
   with independent streams the epochs from 489 to 621.
+
+## Renditions in different lanes
+
+750 programs of four renditions cost 1.71 times their bound, although their first plan cost 1.58. An origin sends all renditions, so its channels have about three
+copies each. Each link got its random share of those, and so a floor of 16%, although the lanes give it one rendition of each program. Once 30% of the origins' traffic
+had such a floor, after 35 s, the planner gave every link half of it, and moved 5,600 branches to make room.
+
+A node now attributes its copies to the declared renditions first, and counts those only on a link that they share. The rest is divided at random, as before.
+Seed 138, 210 s with an outage: 1.706 before and 1.604 after, without a late frame. The links that carry two lanes of a small site still get their floors.

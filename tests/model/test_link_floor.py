@@ -14,6 +14,7 @@ from relaytree.model.link_floor import (
     compute_max_bin_kbit,
     estimate_aggregate_kbps,
     estimate_copy_count,
+    scale_copy_count,
     update_floor_kbps,
 )
 from relaytree.model.sizing import Descriptor, compute_channel_load, compute_required_kbps
@@ -75,3 +76,20 @@ def test_copies_of_quiet_feeds_get_the_floor_of_as_many_large_channels(copy_coun
     floor_kbps = update_floor_kbps([0.0] * FLOOR_STATE_SIZE, 0, aggregate_kbps, rule_kbps, load[0])
     expected_kbps = compute_required_kbps(*feed_count * np.array(feed_load), 100) if copy_count > 1 else 0
     assert floor_kbps == pytest.approx(expected_kbps, rel=0.1)
+
+
+@pytest.mark.parametrize(
+    ("copy_count", "node_pair_count", "link_pair_count", "expected_count"),
+    [
+        (4.0, 0, 0, 1 + 3 * 47 / 191),  # Undeclared copies are divided at random.
+        (4.0, 576, 0, 1.0),  # Each link has one of the four renditions of 48 programs.
+        (4.0, 576, 48, 2.0),  # This one has two renditions of 24 programs.
+        (4.0, 576, 144, 4.0),
+        (8.0, 576, 0, 1 + 4 * 47 / 191),  # Pairs of programs are undeclared copies too.
+        (1.0, 576, 144, 1.0),  # The renditions do not peak together.
+    ],
+)
+def test_renditions_count_as_copies_only_on_a_link_that_they_share(
+    copy_count, node_pair_count, link_pair_count, expected_count
+):
+    assert scale_copy_count(copy_count, (192, node_pair_count), (48, link_pair_count)) == pytest.approx(expected_count)

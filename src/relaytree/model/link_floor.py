@@ -82,9 +82,18 @@ def estimate_copy_count(sizes_kbit: Sequence[float], summed_variances: Sequence[
     return copy_count if copy_count >= _MIN_COPY_COUNT else 1.0
 
 
-def scale_copy_count(copy_count: float, channel_count: int, selected_count: int) -> float:
-    """Return the expected copy count among `selected_count` of `channel_count` channels that have `copy_count`."""
-    return 1 + (copy_count - 1) * (selected_count - 1) / max(channel_count - 1, 1)
+def scale_copy_count(copy_count: float, node_counts: tuple[int, int], link_counts: tuple[int, int]) -> float:
+    """Return the expected copy count on one link of a node whose channels have `copy_count`.
+
+    Each tuple has the number of channels, and that of the ordered pairs of them that are renditions of one program.
+    Renditions count only where they share the link. The other copies are assumed to be divided at random.
+    """
+    (node_channel_count, node_pair_count), (link_channel_count, link_pair_count) = node_counts, link_counts
+    node_sibling_count = node_pair_count / max(node_channel_count, 1)
+    declared_count = min(copy_count - 1, node_sibling_count)
+    declared_share = link_pair_count / max(link_channel_count * node_sibling_count, 1)
+    random_share = (link_channel_count - 1) / max(node_channel_count - 1, 1)
+    return 1 + declared_count * declared_share + (copy_count - 1 - declared_count) * random_share
 
 
 def estimate_aggregate_kbps(sizes_kbit: Sequence[float], copy_count: float, load: Load, queue_delay_ms: float) -> float:

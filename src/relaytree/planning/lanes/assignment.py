@@ -3,6 +3,7 @@
 import numpy as np
 from numpy.typing import NDArray
 
+from relaytree.model.topology import Topology
 from relaytree.planning.lanes.demand import LaneDemand
 from relaytree.planning.steiner.graph import Floats
 from relaytree.planning.tables.network import Network
@@ -48,10 +49,10 @@ def _assign_channels(
             site_kbps[channel.lane, site] += shares[site] * channel.rate_kbps
 
 
-def _index_programs(network: Network) -> Positions:
+def index_programs(topology: Topology) -> Positions:
     """Return the index of each channel's program. A channel without one has an index of its own."""
     indexes: dict[str | int, int] = {}
-    keys = (channel.program or index for index, channel in enumerate(network.topology.channels))
+    keys = (channel.program or index for index, channel in enumerate(topology.channels))
     return np.array([indexes.setdefault(key, len(indexes)) for key in keys], np.int64)
 
 
@@ -62,7 +63,7 @@ def assign_lanes(network: Network, demand: LaneDemand, lane_count: int, origin_l
     follow each other, so the trunks below that site carry all lanes. The renditions of a program peak together, so
     they get different lanes, and each link carries independent streams.
     """
-    state, programs = network.state, _index_programs(network)
+    state, programs = network.state, index_programs(network.topology)
     origin_lane_counts, min_counts = origin_lane_counts.copy(), np.bincount(programs)[programs].clip(max=lane_count)
     np.maximum.at(origin_lane_counts, state.channels["origin_slot"], min_counts)
     slots = np.argsort(state.nodes["site"][network.origins], kind="stable")

@@ -13,6 +13,7 @@ from relaytree.model.link_floor import BIN_COUNT, BIN_DURATION_S, FLOOR_STATE_SI
 from relaytree.model.rate_requests import BACKLOG_STATE_SIZE, update_backlog_rate_kbps
 from relaytree.model.sizing import compute_required_kbps
 from relaytree.node.core.shortage.floors import MEASUREMENT_DELAY_S, MIN_INTERVAL_PER_CHANNEL_S
+from relaytree.planning.lanes.assignment import index_programs
 from relaytree.planning.tables.state import size_link
 from relaytree.testbed.bill_model.frame_kernels import HEADER_SIZE, RELAY_SIZE, Playback
 from relaytree.testbed.bill_model.frames import FramePlayer
@@ -37,10 +38,12 @@ RatesBySource = dict[int, dict[int, int]]  # Then by target.
 _RING_SIZE = 2 * BIN_COUNT
 _FLOOR, _REQUEST = range(2)
 _NODE_DTYPE = np.dtype([("measurement_s", "f8"), ("min_measurement_s", "f8"), ("channel_count", "i8")])
+_RENDITIONS_DTYPE = np.dtype([("next_program", "i8"), ("sibling_count", "i8"), ("pair_count", "i8")])
 
 
 class _State(NamedTuple):
     bins_kbit: NDArray[np.float32]  # By [channel, bin of origin time modulo _RING_SIZE].
+    programs: Indexes  # By channel.
     nodes: NDArray[Any]  # _NODE_DTYPE
     is_changed: NDArray[np.bool_]  # By [node, _FLOOR or _REQUEST].
     rates_kbps: Indexes  # By [queue, _FLOOR or _REQUEST].
@@ -56,6 +59,7 @@ class LinkMonitors:
         topology, self._network, self._player = network.plan.topology, network, player
         self._state = _State(
             bins_kbit=np.zeros((len(topology.channels), _RING_SIZE), np.float32),
+            programs=index_programs(topology),
             nodes=np.array([(np.inf, 0, 0)] * len(topology.nodes), _NODE_DTYPE),
             is_changed=np.zeros((len(topology.nodes), 2), np.bool_),
             rates_kbps=np.zeros((0, 2), np.int64),
@@ -141,9 +145,15 @@ def _check_backlogs(
 
 
 @njit(cache=True, inline="always")
-def _add_values(sums: NDArray[np.float32], position: int, values: NDArray[np.float32]) -> None:
+def _add_channel(
+    sums: NDArray[np.float32], renditions: NDArray[Any], position: int, values: NDArray[np.float32], program: int
+) -> None:
+    """The renditions of a program must be added consecutively."""
     for index in range(len(values)):
         sums[position, index] += values[index]
+    row = renditions[position]
+    row.sibling_count = (row.sibling_count + 1) * (row.next_program == program + 1)
+    row.next_program, row.pair_count = program + 1, row.pair_count + 2 * row.sibling_count
 
 
 @njit(cache=True)
@@ -163,7 +173,8 @@ def _measure_links(
     # By link and then by node: the arguments of `estimate_copy_count`. `values` has those of one channel.
     sums = np.zeros((len(rows) + is_due.sum(), 2 * BIN_COUNT + 2), np.float32)
     values: Any = np.empty(sums.shape[1], np.float32)
-    for channel in range(len(playback.tree_ranges)):
+    renditions = np.zeros(len(sums), _RENDITIONS_DTYPE)
+    for channel in np.argsort(state.programs, kind="mergesort"):
         max_kbit = link_floor.compute_max_bin_kbit(window_kbit[channel].sum())
         for bin_index, size_kbit in enumerate(window_kbit[channel]):
             values[bin_index], values[BIN_COUNT + bin_index] = size_kbit, min(size_kbit, max_kbit)
@@ -176,9 +187,9 @@ def _measure_links(
             block = leaf_start + blocks[block + 2]
             state.nodes[sender].channel_count += start < block
             if is_due[sender] and start < block:
-                _add_values(sums, node_positions[sender], values)
+                _add_channel(sums, renditions, node_positions[sender], values, state.programs[channel])
             while is_due[sender] and start < block:
-                _add_values(sums, positions[blocks[start]], values)
+                _add_channel(sums, renditions, positions[blocks[start]], values, state.programs[channel])
                 start += RELAY_SIZE if start < leaf_start else 1
     for node_index in np.flatnonzero(is_due):
         node = state.nodes[node_index]
@@ -188,8 +199,12 @@ def _measure_links(
         index, link, load, floor_kbps = link_queues[row], overlay.links[row], overlay.loads[row], 0.0
         if load.channel_count > 0:
             queue_delay_ms, floor_state = np.float64(link.queue_delay_ms), state.floor_states[index]
-            counts = state.nodes[link.source].channel_count, load.channel_count
-            copy_count = link_floor.scale_copy_count(copy_counts[node_positions[link.source]], counts[0], min(counts))
+            node_position, channel_count = node_positions[link.source], state.nodes[link.source].channel_count
+            copy_count = link_floor.scale_copy_count(
+                copy_counts[node_position],
+                (channel_count, renditions[node_position].pair_count),
+                (min(channel_count, load.channel_count), renditions[position].pair_count),
+            )
             aggregate_kbps = link_floor.estimate_aggregate_kbps(
                 sums[position],
                 max(copy_count, copy_counts[position]),

@@ -6,7 +6,8 @@ burst, and a stall of a relay does not create one.
 
 import math
 from array import array
-from collections.abc import Iterable, Iterator
+from collections import Counter
+from collections.abc import Collection, Iterable, Iterator
 from functools import cache
 from itertools import chain, islice
 from weakref import WeakKeyDictionary
@@ -91,12 +92,14 @@ class FloorMonitor:
 
         # Copies are easier to detect among all channels of the node than among the few that share one link.
         _, node_copy_count = sum_channels(frozenset(rows))
+        node_counts = _count_renditions(node, rows)
         floors_kbps, aggregates_kbps = {}, dict[tuple[frozenset[int], float], float]()
         for link in node.active_outgoing_links:
             key = indexes, queue_delay_ms = frozenset(link.downstreams.keys() & rows.keys()), link.row.queue_delay_ms
             if key not in aggregates_kbps:
                 sizes_kbit, copy_count = sum_channels(indexes)
-                copy_count = max(copy_count, link_floor.scale_copy_count(node_copy_count, len(rows), len(indexes)))
+                link_counts = _count_renditions(node, indexes)
+                copy_count = max(copy_count, link_floor.scale_copy_count(node_copy_count, node_counts, link_counts))
                 aggregates_kbps[key] = link_floor.estimate_aggregate_kbps(
                     sizes_kbit, copy_count, link.load, queue_delay_ms
                 )
@@ -111,6 +114,13 @@ class FloorMonitor:
         self._floors_kbps = floors_kbps
         if floors_kbps:
             self._measurement_time_s = min(self._measurement_time_s, now_s + WINDOW_S - MEASUREMENT_DELAY_S)
+
+
+def _count_renditions(node: NodeState, indexes: Collection[int]) -> tuple[int, int]:
+    """Return the counts of `link_floor.scale_copy_count`. An epoch may have removed a channel during a measurement."""
+    channels = node.plan.directory.channels
+    counts = Counter(channels[index].program for index in indexes if index < len(channels))
+    return len(indexes), sum(count * (count - 1) for program, count in counts.items() if program is not None)
 
 
 def _has_burst(link: OutgoingLink) -> bool:
