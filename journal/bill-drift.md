@@ -113,3 +113,15 @@ frame, or an admission below the rule, and is still open.
 Sizing scene headroom by slack (5aab8bbe) slowed the move of an HLS session to a cold second edge. On virtual time, its first playlist came within 1 s
 of the crash before that commit, and after 1.2 s with it (HL1). The probable cause is that the join's replay and history use that headroom. The bills
 above include the change. It must be undone, or the replay must get its rate in another way.
+
+## `simulate` against curlew-300 on virtual time
+
+Both run the same planner, and the 11% of the first 20 s have two causes in the cold start.
+
+- **Growth headroom.** The audience joins within 6 s, which spans three of the five windows only at some phases. In the nodes' run the estimate vanished, which released
+  the headroom, and returned 2 s later. The bill rose from 1,254 to 1,524 and stayed until the next full plan, 15 s later. In `simulate` the estimate fell in steps, each of which was
+  released. The probable cause is that the second estimate was below the threshold for a release, so every estimate within 20 s of a large one is now released.
+- **The layout.** The nodes' run chose five lanes and 1,813 links, and rearranged them after 34 s. Seven orders of the joins in `simulate` all gave 1,536 to 1,555 links,
+  and mean bills of 1,290 to 1,326. After the first full plan, the bills were 1,359 and 1,106. I did not find why the nodes' run chose another number of lanes.
+
+The nodes' run was not repeated with the change, so the difference of 5% is not shown.

@@ -3,6 +3,7 @@
 See journal/bugs/K17-join-headroom-is-short.md.
 """
 
+import math
 from bisect import bisect_right
 
 import numpy as np
@@ -25,6 +26,7 @@ class Growth:
         self._times_s: list[float] = []
         self._samples: list[NDArray[np.float64]] = []  # By [0: watched channels, 1: watched pairs; site].
         self._reserved_rate = 0.0  # In pairs per second: the peak since the last release, if that justifies one.
+        self._large_growth_end_s = -math.inf  # Until then, the windows may still contain such a growth.
 
     def get_deadline_s(self) -> float | None:
         """Return when `pop_release` is due if the demand stays constant: then most windows have no growth."""
@@ -54,6 +56,8 @@ class Growth:
         rates, pair_counts = self._estimate_rates(session_duration_s, now_s), self._samples[-1][1]
         growth, total_rate = rates * horizon_s, float(rates.max(axis=0).sum())
         if total_rate * horizon_s > _MIN_RELEASED_PAIR_SHARE * pair_counts.sum():
+            self._large_growth_end_s = now_s + _WINDOW_COUNT * _WINDOW_DURATION_S
+        if now_s < self._large_growth_end_s:  # The estimate of an ended growth can vanish, and return at a lower rate.
             self._reserved_rate = max(self._reserved_rate, total_rate)
         sites = np.flatnonzero(growth.any(axis=0))
         (channel_growth, pair_growth), is_watched = growth[:, sites], site_viewers[:, sites] > 0
