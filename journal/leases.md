@@ -114,3 +114,17 @@ for the sizes 4, 10 and 25, and the least sum of sizes gives 70%. With one size 
 
 It is in the ledger, so it needs no further replication. A day of 200 trunks with 1% noise takes 48 kB as differences of logarithms, so 400 days take 19 MB.
 A peak of curlew's 499,000 pairs takes 349 kB. Every snapshot has all of it, so peaks are limited to 32 MiB: 96 days of curlew, and all 400 below 120,000 pairs.
+
+## Two purchases for an origin, and lowering an order
+
+In the order for days 21 and 22, five origin sites used 2.2 of 5 Gbit/s, for 27% of its cost. A second entry site has few leased trunks, so it could not pass channels on.
+A trim may now also buy the trunk from that site to the first one, which costs about a tenth of the origin's. Later plans take other trunks than the first, and each raise
+stayed: one commitment of 2 Gbit/s had a peak of 96 Mbit/s. The search now restarts from the sizes that its last plans used, without the nearly empty ones, up to three times.
+
+| change, cumulative | days 21, 22 (peaks: 61,686) | days 24, 25 (55,367) |
+| --- | ---: | ---: |
+| before | 50,893 | about 49,900, with six starts |
+| the second purchase | 49,765 | 50,478 |
+| lowering | 47,863 (22.4%) | 49,625 (10.4%) |
+
+Days 24 and 25 keep their gap: the first plan costs 45,921, and the second day adds 4,000. Their separate plans happen to round well.

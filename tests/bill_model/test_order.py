@@ -86,7 +86,7 @@ def test_origin_trunk_is_removed_if_the_largest_one_holds_its_peak(write_day):
     peaks = _select_peaks([day], settings.video)
     search = _OrderSearch(day.topology.trunks, settings, lambda message: None)
     divided = search.raise_commitments(peaks, math.inf, min_kbps=np.array([300_000.0, 20_000, 0, 0]))
-    merged = search._remove_redundant_trunks(peaks, divided)
+    merged = search._lower_commitments(peaks, divided)
     assert (divided.rates_kbps[1], merged.rates_kbps[1]) == (20_000, 0)
     assert merged.cost < divided.cost
     assert (merged.refused_pair_count, merged.unprotected_pair_count) == (0, 0)

@@ -64,7 +64,7 @@ def trim_leases(
 def _iterate_free_rates(
     network: Network, graph: SiteGraph, trunk: int, excess_kbps: float, saving: float
 ) -> Iterator[Floats]:
-    """Yield the free rates of the current leases, and then those with one further lease beside `trunk`."""
+    """Yield the free rates of the current leases, and then those with each purchase beside `trunk`, by its cost."""
     tariffs, promised_kbps, trunks = network.tariffs, graph.estimate_promised_kbps(), network.trunks
     lower_kbps = tariffs.find_lower_leases(tariffs.round_up(promised_kbps))
     is_exceeded = promised_kbps > np.maximum(lower_kbps, graph.prepaid_kbps)
@@ -77,10 +77,18 @@ def _iterate_free_rates(
     has_edges = np.diff(network.state.site_offsets)[graph.sources[trunk]] > 0
     sites, count = (graph.targets, _MAX_PURCHASE_COUNT) if has_edges else (graph.sources, _MAX_ORIGIN_PURCHASE_COUNT)
     candidates = np.flatnonzero((sites == sites[trunk]) & (costs > 0) & (costs < _MAX_PURCHASE_SHARE * saving))
-    for candidate in candidates[np.argsort(costs[candidates], kind="stable")][:count]:
-        free_kbps, max_kbps = current_kbps.copy(), min(leased_kbps[candidate], trunks["capacity_kbps"][candidate])
-        free_kbps[candidate] = MAX_LEASE_UTILIZATION * max_kbps - promised_kbps[candidate]
-        yield free_kbps
+    purchases = [[candidate] for candidate in candidates[np.argsort(costs[candidates], kind="stable")][:count]]
+    if not has_edges:
+        # Few leased trunks leave a further entry site, so it may also lease one to the entry site that it relieves.
+        hops = network.state.hop_indexes[graph.targets[candidates], graph.targets[trunk]]
+        pairs = [[first, second] for first, second in zip(candidates, hops, strict=True) if second < len(trunks)]
+        purchases += sorted(pairs, key=lambda pair: costs[pair].sum())[:_MAX_PURCHASE_COUNT]
+    bought_kbps = MAX_LEASE_UTILIZATION * np.minimum(leased_kbps, trunks["capacity_kbps"]) - promised_kbps
+    for purchase in sorted(purchases, key=lambda purchase: costs[purchase].sum()):
+        if costs[purchase].sum() < _MAX_PURCHASE_SHARE * saving:
+            free_kbps = current_kbps.copy()
+            free_kbps[purchase] = bought_kbps[purchase]
+            yield free_kbps
 
 
 def _find_detours(

@@ -20,6 +20,7 @@ from relaytree.model.plan import Plan, create_empty_plan
 from relaytree.model.scenario import Scenario
 from relaytree.model.sizing import Descriptor
 from relaytree.model.topology import Topology, Trunk
+from relaytree.planning.availability.site_graph import MAX_LEASE_UTILIZATION
 from relaytree.planning.bill import sum_by_trunk
 from relaytree.planning.demand.counts import compute_activity_changes, iterate_watching_edge_counts
 from relaytree.planning.engine import PlanningEngine
@@ -37,6 +38,8 @@ _MAX_PLAN_COUNT = 18  # In all passes over the peaks.
 # A further time is planned if a site receives, or an origin sends, this multiple of its rate at the planned ones.
 _MIN_PEAK_FACTOR, _EXAMINED_TIME_COUNT, _MAX_PEAK_COUNT = 1.05, 100, 6
 _MAX_BISECTION_COUNT = 7
+# An order is lowered to its use at most this often. A trunk whose smallest sufficient size is emptier is removed.
+_MAX_LOWERING_COUNT, _MIN_KEPT_UTILIZATION = 3, 0.2
 # Today's trunks are kept unless others save this share.
 _MIN_GAIN = 0.03
 
@@ -198,7 +201,11 @@ class _OrderSearch:
 
     def find_commitments(self, peaks: Sequence[_Peak]) -> _Commitments:
         """Return the cheaper of an order from nothing and of one that starts from the trunks of today's contract."""
-        best = self._remove_redundant_trunks(peaks, self.raise_commitments(peaks, math.inf))
+        best = self.raise_commitments(peaks, math.inf)
+        for _ in range(_MAX_LOWERING_COUNT):
+            if (trial := self._lower_commitments(peaks, best)) is best:
+                break
+            best = trial
         is_contracted = np.array([trunk.committed_mbps > 0 for trunk in self._trunks], np.bool_)
         if is_contracted.any():
             kept = self.raise_commitments(peaks, max_cost := best.cost / (1 - _MIN_GAIN), is_contracted)
@@ -206,13 +213,16 @@ class _OrderSearch:
                 return kept
         return best
 
-    def _remove_redundant_trunks(self, peaks: Sequence[_Peak], old: _Commitments) -> _Commitments:
-        """Keep only the largest trunk of each origin site where that holds all of its peaks, if the order costs less.
+    def _lower_commitments(self, peaks: Sequence[_Peak], old: _Commitments) -> _Commitments:
+        """Start again from what the last plans have used, and return the result if it costs less.
 
-        A plan divides an origin site's channels to avoid a larger size, which a later peak may require anyway.
+        Each raise stays, although later plans may take other trunks. A plan also divides an origin site's channels to
+        avoid a larger size, which a later peak may require anyway. That site then keeps only its largest trunk.
         """
         sources, targets = np.array([trunk.sites for trunk in self._trunks], np.intp).reshape(-1, 2).T
-        rates_kbps = old.rates_kbps.copy()
+        used_kbps = self._tariffs.round_up(self._factor * old.peak_kbps / MAX_LEASE_UTILIZATION)
+        is_used = old.peak_kbps > _MIN_KEPT_UTILIZATION * used_kbps
+        rates_kbps = np.minimum(old.rates_kbps, used_kbps) * is_used
         for site in np.setdiff1d(sources[rates_kbps > 0], targets[rates_kbps > 0]):
             trunks = np.flatnonzero(sources == site)
             largest_trunk = trunks[rates_kbps[trunks].argmax()]
