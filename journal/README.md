@@ -34,6 +34,7 @@ at that time, so a later entry can replace its mechanism or its figures. The [ma
 - [Joins and the failure spare](join-limit.md)
 - [Which forecast earns its place](forecast.md)
 - [A site that heals without planners](heal-routes.md)
+- [Repairs after a planner outage](repairs-after-an-outage.md)
 - [Link rate for replays, on demand](replay-rate-on-demand.md)
 - [A running stream's backlog gets free capacity](backlog-rate.md)
 
