@@ -125,3 +125,13 @@ def test_origin_skips_frames_only_while_the_other_origin_is_active(history, back
         for frame in viewing.frames:
             frame.sequence -= frame.frame_number > 200
     assert history.check() - {"missing_evidence"} == expected
+
+
+@pytest.mark.parametrize(("grant_time_s", "is_rejected"), [(5.5, False), (3, True), (7, True)])
+def test_unreceived_frames_shift_the_numbers_only_if_the_other_origin_was_active(history, grant_time_s, is_rejected):
+    nodes, channel = (*TOPOLOGY.nodes, Node("backup", 0, "origin", 100)), TOPOLOGY.channels[0]
+    history.topology = replace(TOPOLOGY, nodes=nodes, channels=(replace(channel, backup_origin=len(nodes) - 1),))
+    history.subscribe("backup", "east-1", grant_time_s, grant_time_s + 0.2)
+    for viewing in (history.east, history.west):
+        viewing.skip_to_sequence(5, 6, viewing.frames[viewing.get_index(6)].sequence + 7)
+    assert ("numbering" in history.check()) == is_rejected

@@ -5,9 +5,11 @@ import dataclasses
 import pytest
 from msgspec.structs import replace
 
+from relaytree.model.scenario import Operation
+from relaytree.model.scenario_files import read_scenario, write_scenario
 from relaytree.testbed.history.manifest import LoadSettings
 from relaytree.testbed.report import create_report
-from tests.support.history import NODES, START_TIME_S
+from tests.support.history import NODES, START_TIME_S, check_directory
 
 
 @pytest.fixture
@@ -39,6 +41,17 @@ def add_failover(history, resume_time_s):
 def test_viewer_of_dead_edge_is_live_at_another_within_two_seconds(history, resume_time_s, expected):
     add_failover(history, resume_time_s)
     assert history.check() == expected
+
+
+@pytest.mark.parametrize(
+    ("stall_time_s", "resume_time_s", "is_late"),
+    [(4.5, 7.9, False), (4.5, 8.1, True), (3, 7.1, True), (7.05, 7.1, True)],
+)
+def test_failover_deadline_omits_only_the_time_of_a_publishers_stall(history, stall_time_s, resume_time_s, is_late):
+    add_failover(history, resume_time_s)
+    directory, stall = history.write() / "scenario", Operation(stall_time_s, "stall", "channel:news", 1.5)
+    write_scenario(dataclasses.replace(read_scenario(directory), operations=(stall,)), directory)
+    assert ("viewer_failover" in check_directory(history.directory)) == is_late
 
 
 def test_viewer_of_dead_edge_loses_no_frame(history):

@@ -60,6 +60,7 @@ class _Numbering:
     first_frame_number: int
     first_sequence: int
     last_sequence: int
+    last_send_time_s: float
     violation: Violation  # Without its message: where and when the first frame was received.
 
 
@@ -82,6 +83,7 @@ class NumberingCheck:
             numbering = _Numbering(
                 *(int(connections[start]), int(offsets[start]), int(frame_numbers[start])),
                 *(int(sequences[start]), int(sequences[end - 1])),
+                float(stream.pair.publication.send_times_s[frame_numbers[end - 1]]),
                 stream.create_violation(Kind.NUMBERING, times_s[start], ""),
             )
             self._numberings[stream.pair.channel].append(numbering)
@@ -89,26 +91,39 @@ class NumberingCheck:
     def check_channels(self) -> Iterator[Violation]:
         """Call after `add_stream` has seen every stream."""
         for channel, numberings in sorted(self._numberings.items()):
-            has_backup = len(self._observations.faults.list_origins(channel)) > 1
             earlier, *later_numberings = sorted(numberings, key=lambda numbering: numbering.first_sequence)
             for later in later_numberings:
                 if (later.connection, later.offset) == (earlier.connection, earlier.offset):
                     earlier.last_sequence = max(earlier.last_sequence, later.last_sequence)
+                    earlier.last_send_time_s = max(earlier.last_send_time_s, later.last_send_time_s)
                     continue
-                if problem := _find_numbering_problem(earlier, later, has_backup):
+                if problem := _find_numbering_problem(earlier, later, self._is_activation(channel, earlier, later)):
                     message = (
                         f"published frame {later.first_frame_number} has sequence {later.first_sequence}; {problem}"
                     )
                     yield replace(later.violation, message=later.violation.message + message)
                 earlier = max(earlier, later, key=lambda numbering: numbering.last_sequence)
 
+    def _is_activation(self, channel: int, earlier: _Numbering, later: _Numbering) -> bool:
+        """With a backup, an origin numbers one connection anew each time that it becomes the active one.
 
-def _find_numbering_problem(earlier: _Numbering, later: _Numbering, has_backup: bool) -> str | None:
+        That skips to a new incarnation, or after two switchovers only the numbers of the other origin's frames.
+        """
+        observations = self._observations
+        if len(origins := observations.faults.list_origins(channel)) == 1:
+            return False
+        other_origin = origins[not observations.publications[channel].connections[later.connection].is_backup]
+        was_other_active = later.first_sequence > earlier.last_sequence + 1 and any(
+            (subscription.channel, subscription.parent) == (channel, other_origin)
+            and earlier.last_send_time_s < subscription.grant_time_s < later.violation.time_s
+            for subscription in observations.subscriptions.subscriptions
+        )
+        incarnations = earlier.last_sequence >> INCARNATION_SHIFT, later.first_sequence >> INCARNATION_SHIFT
+        return was_other_active or incarnations[0] < incarnations[1]
+
+
+def _find_numbering_problem(earlier: _Numbering, later: _Numbering, is_activation: bool) -> str | None:
     """No viewer has received a frame between the two ranges."""
-    # With a backup, an origin numbers one connection anew each time that it becomes the active one.
-    is_activation = (
-        has_backup and earlier.last_sequence >> INCARNATION_SHIFT < later.first_sequence >> INCARNATION_SHIFT
-    )
     if later.connection == earlier.connection and not is_activation:
         expected_sequence = later.first_sequence - later.offset + earlier.offset
         return (
