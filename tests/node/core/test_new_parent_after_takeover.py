@@ -67,3 +67,20 @@ def test_loss_of_the_gateway_ends_no_stream(is_graceful):
     network, _, sinks = remove_gateway(1.5, (1, 2, 3), is_graceful)
     network.run_for(12.0)
     assert_uninterrupted(network, sinks)
+
+
+def test_loss_after_a_completed_catch_up_is_an_ordinary_repair():
+    trunks = [create_trunk(0, 1, 0.5, 8), create_trunk(0, 2)]
+    topology = create_topology([3, 1], trunks, [create_channel(0, 2000)])
+    cluster = TakeoverCluster(Scenario(topology, np.empty(0, DEMAND_DTYPE)), VideoSettings(seed=1), 0.0)
+    network, requests = cluster.network, {edge: cluster.add_viewers(0, edge, delay_s=2.0) for edge in (1, 2, 3)}
+    network.run_for(8.0)
+    cluster.takeover_time_s = network.now_s + TAKEOVER_TIMEOUT_S
+    network.run_for(TAKEOVER_TIMEOUT_S + 5)
+    channels = {process.node: process.core.state.channels[0] for process in network.processes[1:4]}
+    gateway = next(node for node, channel in channels.items() if channel.route.active.link.source == 0)
+    cluster.kill_nodes([gateway])
+    network.run_for(2.0)
+    repaired_edges = channels.keys() - {gateway}
+    assert_uninterrupted(network, [requests[edge][0] for edge in repaired_edges])
+    assert not any(channels[edge].catch_up.has_takeover for edge in repaired_edges)

@@ -17,7 +17,7 @@ from relaytree.model.topology import DEFAULT_DELAY_BOUND_MS
 from relaytree.node import timing
 from relaytree.node.core.buffers.expiry_history import decode_history
 from relaytree.node.core.buffers.ranges import OPEN_END, FrameRange
-from relaytree.node.core.forwarding import clock_notices, frames, histories, replays
+from relaytree.node.core.forwarding import clock_notices, frames, histories, paced_subscriptions, replays
 from relaytree.node.core.links.retry_budget import RetryBudget
 from relaytree.node.core.state import (
     Channel,
@@ -106,12 +106,14 @@ def _find_next_sequence(upstream: Upstream) -> int | None:
     return min(filter(None, (each.next_sequence for each in children)), default=None)
 
 
-def _adopt_takeover(channel: Channel) -> None:
-    """A relay that has no frame yet continues the catch-up of its children."""
+def _update_takeover(node: NodeState, channel: Channel) -> None:
+    """A relay that has no frame yet continues the catch-up of its children. A loss continues only a running one."""
     if not channel.buffer.last_sequence:
         channel.catch_up.set_takeover(
             any(child.has_takeover for child in channel.children.waiting_downstreams.values())
         )
+    elif not channel.is_healthy and channel.route.loss_time_s is None:  # No keepalive follows a completed catch-up.
+        paced_subscriptions.record_takeover(node, channel, is_takeover=False)
 
 
 def _estimate_send_time_s(link: IncomingLink, now_s: float) -> float:
@@ -410,7 +412,7 @@ class UpstreamManager:
         missing_frames.update_ranges(channel, now_s)
         if channel.route.candidate is not None and channel.route.candidate.phase is Phase.STANDBY:
             self._advance_standby(channel.route.candidate, now_s)
-        _adopt_takeover(channel)
+        _update_takeover(self._node, channel)
         self._close_obsolete_upstreams(channel, now_s)
         if channel.is_healthy:
             self._record_recovery(channel, now_s)
@@ -700,6 +702,8 @@ class UpstreamManager:
         if route.loss_time_s is None and route.last_parent != NO_NODE:
             route.loss_time_s, deadline_s = now_s, now_s + timing.REPAIR_DURATION_S
             _record_failure_time(channel, node.incoming_links.get(route.last_parent), now_s)
+            if not (channel.is_path_slow(now_s) or missing_frames.is_frame_missing(channel, OPEN_END)):
+                channel.slowdown.clear_deadline()  # The streams have recovered from that slowdown.
             lost_range = FrameRange(channel.buffer.last_sequence + 1, OPEN_END, Purpose.LIVE, deadline_s)
             missing_frames.require_frames(channel, lost_range, now_s)
             self.allow_retry(channel)
