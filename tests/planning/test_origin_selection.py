@@ -6,6 +6,7 @@ from msgspec.structs import replace
 from relaytree.model.directives import Directives
 from relaytree.model.plan_delta import apply_delta, compute_snapshot, decode_delta, encode_delta
 from relaytree.model.reports import NodeReport
+from relaytree.model.sizing import Descriptor
 from relaytree.model.topology import Node, Site
 from relaytree.planning.origins.switchovers import list_running_switchovers
 from relaytree.planning.topology_transition import compute_target_topology
@@ -137,6 +138,45 @@ def test_viewer_that_only_the_backup_reaches_causes_no_gap_for_others():
     assert driver.get_origins()[0] == BACKUP and not driver.has_failed_over() and not len(driver.plan.refusals)
 
 
+def create_thin_network(thin_trunk, capacity_mbps):
+    topology = create_network()
+    trunks = (
+        replace(trunk, capacity_mbps=capacity_mbps) if trunk.sites == thin_trunk else trunk for trunk in topology.trunks
+    )
+    return replace(topology, trunks=tuple(trunks))
+
+
+def test_first_viewer_of_a_channel_without_capacity_gets_the_backup_origin():
+    driver = OriginDriver(create_thin_network((ORIGIN, WEST), 6), [(0, WEST_EDGE)])
+    driver.set_viewers([(1, WEST_EDGE)], 1, is_blocked=True)
+    driver.settle(0.5)
+    assert driver.get_origins()[:2] == [ORIGIN, BACKUP] and not driver.has_refused_pair()
+
+
+def test_viewer_that_only_the_backup_has_capacity_for_causes_no_gap_and_no_flapping():
+    driver = OriginDriver(create_thin_network((WEST, EAST), 1), [(0, WEST_EDGE)])
+    driver.set_viewers([(0, EAST_EDGE)], 1, is_blocked=True)
+    driver.run_switchovers()
+    assignment = driver.plan.origin_assignments[0]
+    assert assignment.node == BACKUP and not driver.has_failed_over() and not len(driver.plan.refusals)
+    driver.run_switchovers(70)
+    assert driver.plan.origin_assignments[0] == assignment
+
+
+def test_shortage_that_the_backup_shares_changes_no_origin():
+    driver = OriginDriver(create_thin_network((EAST, WEST), 1), [(0, EAST_EDGE)])
+    driver.engine.set_descriptors({0: Descriptor(2000 * LARGE_MBPS, 400, 100)})
+    driver.run_switchovers(70)
+    assert driver.get_origins() == [ORIGIN] * 4 and driver.get_refusal_reasons() == {(0, EAST_EDGE): "capacity"}
+
+
+def test_stream_that_outgrows_its_path_continues_from_the_backup_origin():
+    driver = OriginDriver(create_thin_network((ORIGIN, WEST), 6), [(0, WEST_EDGE)])
+    driver.engine.set_descriptors({0: Descriptor(8000, 400, 100)})
+    driver.run_switchovers()
+    assert driver.get_origins()[0] == BACKUP and not driver.has_refused_pair() and not driver.has_failed_over()
+
+
 def test_backup_whose_publisher_starts_after_the_cut_takes_over():
     driver = OriginDriver(create_network(), publishing_origins=[ORIGIN])
     driver.cut_trunks((ORIGIN, WEST))
@@ -175,6 +215,15 @@ def test_slow_origin_fails_over_only_if_streams_are_shed(is_shedding, expected_o
     assert driver.get_origins() == [expected_origin] * 4
     driver.run_switchovers(70)
     assert driver.get_origins() == [expected_origin] * 4
+
+
+def test_switchover_waits_while_streams_of_the_successor_are_shed():
+    driver = OriginDriver(create_network())
+    driver.drain_origin()
+    for shed_sources, expected_origin in (((BACKUP,), ORIGIN), ((), BACKUP)):
+        driver.engine.handle_report(NodeReport(EAST_EDGE, 1, driver.plan.epoch, shed_sources=shed_sources))
+        driver.run_switchovers()
+        assert driver.get_origins() == [expected_origin] * 4
 
 
 def test_slow_trunk_of_both_origins_causes_no_flapping():

@@ -76,6 +76,17 @@ def _is_cut_off(planner: Planner, channel: int, origin: int) -> bool:
     return bool(len(delays_ms) and delays_ms.min() > planner.network.state.channels["delay_bound_ms"][channel])
 
 
+def _select_trial_channels(planner: Planner, channels: NDArray[np.intp]) -> set[int]:
+    """Return the most valuable of `channels`, up to `_MAX_TRIAL_BRANCH_COUNT`."""
+    records = planner.network.state.channels[channels := planner.demand.sort_by_value(np.unique(channels))]
+    branch_counts = records["branch_count"] + records["unserved_count"]
+    return set(channels[np.cumsum(branch_counts) <= _MAX_TRIAL_BRANCH_COUNT].tolist())
+
+
+def _check_refused(plan: Plan, channels: NDArray[np.intp], edges: NDArray[np.intp]) -> NDArray[np.bool_]:
+    return np.isin(compute_pair_keys(edges, channels), compute_table_keys(plan.refusals))
+
+
 def _derive_closed_origins(plan: Plan) -> frozenset[int]:
     """Return the drained origins of the channels with `was_closed`, except those that another channel is active at."""
     closed_origins, active_origins = set[int | None](), set[int]()
@@ -110,7 +121,7 @@ class OriginFailover:
         self._published_channels: dict[int, frozenset[int]] = {}
         self._stalled_channels: dict[int, frozenset[int]] = {}
         self._limited_channels: set[int] = set()  # See `OriginState.is_limited`.
-        self._tried_channels: set[int] = set()  # Those whose unserved viewers were tried at the successor.
+        self._tried_counts: dict[int, int] = {}  # By channel: its unserved pairs when the successor was last tried.
         self._is_retry_due = True
         self._has_other_changes = False  # `replace_failed_origins` has left some to `update_working_origins`.
         self._conflicting_channels: set[int] = set()
@@ -166,19 +177,24 @@ class OriginFailover:
         """Return the successors of the offered channels whose switchovers may begin.
 
         The tables omit the former trees of running switchovers, so new ones wait for those. Both origins must hold the
-        present assignment.
+        present assignment. Recent shedding at the successor would cancel the switchover, which can cause a gap.
         """
         if self.has_running_switchover() or list_running_switchovers(inputs.plan.origin_assignments):
             return {}
+        shed_sources = self._collect_shed_sources(inputs)
         return {
             index: successor
             for index, successor in self._find_successors(inputs, self._list_offered_channels()).items()
             if not self._switchovers.has_unverified_trunks(index)
+            and successor not in shed_sources
             and all(
                 node in self._reports and self._reports[node].epoch >= self.assignments[index].epoch
                 for node in (self.assignments[index].node, successor)
             )
         }
+
+    def _collect_shed_sources(self, inputs: OriginInputs) -> set[int]:
+        return {source for node, row in self._shed_sources.items() if node not in inputs.lost_nodes for source in row}
 
     def record_shedding(self, report: NodeReport) -> bool:
         """Record `report.shed_sources` of any node, and return whether it has newly shed streams of an origin."""
@@ -256,7 +272,7 @@ class OriginFailover:
             or self.update_readiness(inputs)
             or self._has_untried_offers()
             or bool(self._find_ready_offers(inputs))
-            or bool(self._find_changes(inputs) or self._find_cut_off_channels(inputs).keys() - self._tried_channels)
+            or bool(self._find_changes(inputs) or self._select_untried(inputs, self._find_limited_channels(inputs)))
         )
 
     def replace_failed_origins(self, inputs: OriginInputs) -> None:
@@ -271,7 +287,7 @@ class OriginFailover:
     def update_working_origins(self, inputs: OriginInputs) -> bool:
         """Change the assignments that depend on the routes, which are up to date. Return whether a channel moved."""
         if self._is_retry_due:
-            self._tried_channels.clear()
+            self._tried_counts.clear()
         has_moved = bool(self._move_failing_channels(inputs) | self._move_shed_channels(inputs))
         old_limited_channels = self._limited_channels
         self._update_limited_channels(inputs)
@@ -394,9 +410,13 @@ class OriginFailover:
         return indexes
 
     def _store_changes(self, changes: Mapping[int, OriginAssignment]) -> None:
+        old_assignments = self.assignments
         if changes:
             self.assignments = {**self.assignments, **changes}
         for index, assignment in changes.items():
+            if index in old_assignments and assignment.node != old_assignments[index].node:
+                self._limited_channels = self._limited_channels - {index}
+                self._tried_counts.pop(index, None)
             if not (assignment.is_offered or assignment.switchover):
                 self._switchovers.idle_trunks.pop(index, None)
 
@@ -413,31 +433,56 @@ class OriginFailover:
         is_reachable = fastest_ms <= records["delay_bound_ms"][channels]
         return successors, channels[is_reachable], edges[is_reachable]
 
-    def _find_cut_off_channels(self, inputs: OriginInputs) -> dict[int, int]:
-        """Return the successor of each channel with a viewer that only the successor has a path to."""
-        successors, channels, edges = self._find_reachable_pairs(inputs)
-        has_path = inputs.planner.graph.check_feasible(channels, inputs.planner.network.state.nodes["site"][edges])
-        return {index: successors[index] for index in np.unique(channels[~has_path]).tolist()}
+    def _find_limited_channels(self, inputs: OriginInputs) -> dict[int, int]:
+        """Return the successor of each channel with a viewer that the active origin has no path or no capacity for.
+
+        While a channel has streams, a shortage counts only after its refusal, which follows the moves of other
+        channels. It does not separate the renditions of a program.
+        """
+        planner, (successors, channels, edges) = inputs.planner, self._find_reachable_pairs(inputs)
+        if not len(channels):
+            return {}
+        state, definitions = planner.network.state, planner.network.topology.channels
+        has_path = planner.graph.check_feasible(channels, state.nodes["site"][edges])
+        is_short = _check_refused(inputs.plan, channels, edges) | (state.channels["served_count"][channels] == 0)
+        indexes = set(channels[~has_path].tolist())
+        indexes.update(
+            index
+            for index in _select_trial_channels(planner, channels[is_short])
+            if definitions[index].program is None and successors[index] not in inputs.drained_nodes
+        )
+        return {index: successors[index] for index in sorted(indexes)}
+
+    def _select_untried(self, inputs: OriginInputs, successors: Mapping[int, int]) -> dict[int, int]:
+        counts = inputs.planner.network.state.channels["unserved_count"]
+        return {index: node for index, node in successors.items() if counts[index] > self._tried_counts.get(index, 0)}
 
     def _move_failing_channels(self, inputs: OriginInputs) -> set[int]:
-        """Fail over where that saves more admitted viewers from a new fault than it ends, or interrupts nobody."""
+        """Fail over where that saves more admitted viewers than it ends, or interrupts nobody.
+
+        Those viewers have lost their routes to a new fault, or to the growth of their channel.
+        """
         planner, plan = inputs.planner, inputs.plan
         state, (successors, channels, edges) = planner.network.state, self._find_reachable_pairs(inputs)
         if not len(channels):
             return set()
         has_new_loss = not (inputs.lost_nodes <= plan.lost_nodes and inputs.lost_trunks <= plan.lost_trunks)
-        is_interrupted = has_new_loss & ~np.isin(compute_pair_keys(edges, channels), compute_table_keys(plan.refusals))
+        has_path = planner.graph.check_feasible(channels, state.nodes["site"][edges])
+        grown_channels = [
+            index
+            for index in np.unique(channels[has_path]).tolist()
+            if planner.descriptors.adopted.get(index) != plan.descriptors.get(index)
+            and successors[index] not in inputs.drained_nodes
+        ]
+        is_interrupted = (has_new_loss | np.isin(channels, grown_channels)) & ~_check_refused(plan, channels, edges)
+        candidates = set(channels[is_interrupted & ~has_path].tolist())
         channels, edges = channels[is_interrupted], edges[is_interrupted]
-        cut_off_channels = self._find_cut_off_channels(inputs).keys()
-        interrupted_channels = planner.demand.sort_by_value(np.unique(channels))
-        branch_counts = state.channels["branch_count"][interrupted_channels]
-        candidates = set(interrupted_channels[np.cumsum(branch_counts) <= _MAX_TRIAL_BRANCH_COUNT].tolist())
-        candidates |= cut_off_channels & interrupted_channels.tolist()
+        candidates |= _select_trial_channels(planner, channels)
         candidates |= {
-            each
-            for each in cut_off_channels - self._tried_channels
-            if not state.channels[each]["served_count"]
-            and (has_new_loss or successors[each] not in inputs.drained_nodes)  # It may have been called safe to stop.
+            index
+            for index, node in self._select_untried(inputs, self._find_limited_channels(inputs)).items()
+            if not state.channels[index]["served_count"]
+            and (has_new_loss or node not in inputs.drained_nodes)  # It may have been called safe to stop.
         }
 
         def is_improved(channel: int, was_served: NDArray[np.bool_], is_served: NDArray[np.bool_]) -> bool:
@@ -454,7 +499,7 @@ class OriginFailover:
         A lag alone is no reason for a gap, because a short stall of a busy machine causes one too.
         """
         network, slowness = inputs.planner.network, inputs.planner.slow_links.slowness
-        sources = {each for node, row in self._shed_sources.items() if node not in inputs.lost_nodes for each in row}
+        sources = self._collect_shed_sources(inputs)
         indexes, now_s = [], inputs.planner.editor.now_s
         for origin in sorted(sources & self._reports.keys()):
             records, site = network.state.channels, network.state.nodes["site"][origin]
@@ -483,11 +528,11 @@ class OriginFailover:
         def is_extended(channel: int, was_served: NDArray[np.bool_], is_served: NDArray[np.bool_]) -> bool:
             return is_lossless(channel, was_served, is_served) and bool(is_served.sum() > was_served.sum())
 
-        successors = self._find_cut_off_channels(inputs)
-        untried = {index: node for index, node in successors.items() if index not in self._tried_channels}
+        untried = self._select_untried(inputs, successors := self._find_limited_channels(inputs))
         self._limited_channels = self._limited_channels & (successors.keys() - untried)
         self._limited_channels |= try_moves(inputs.planner, untried, is_extended, is_kept=False)
-        self._tried_channels = set(successors)
+        counts = inputs.planner.network.state.channels["unserved_count"]
+        self._tried_counts = {index: int(counts[index]) for index in successors}
 
     def _update_assignments(self, inputs: OriginInputs) -> bool:
         """End switchovers, and offer those that end no viewer's stream. Return whether a channel moved."""
