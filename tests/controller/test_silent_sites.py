@@ -12,16 +12,19 @@ from relaytree.model.control_messages import REPORT_INTERVAL_S
 FAULT_TIME_S, TICKS_PER_REPORT = 5.0, round(REPORT_INTERVAL_S / TICK_INTERVAL_S)
 
 
-def collect_notices(seed, site_size, paused_count):
+def collect_notices(seed, site_size, paused_count, urgent_reports_per_s=0):
     """Return the times and suspects of all notices. The first `paused_count` nodes, of eight sites, stop sending."""
     generator, detector, notices = random.Random(seed), SilentSiteDetector(), []
     nodes = [SimpleNamespace(site=index // site_size) for index in range(8 * site_size)]
-    sessions = {node: SimpleNamespace(last_message_time_s=0.0) for node in range(len(nodes))}
+    sessions = {node: SimpleNamespace(last_message_time_s=0.0, periodic_time_s=0.0) for node in range(len(nodes))}
     phases = [generator.randrange(TICKS_PER_REPORT) for _ in nodes]
     for tick in range(8 * TICKS_PER_REPORT):
         now_s = tick * TICK_INTERVAL_S
         for node, session in sessions.items():
-            if tick % TICKS_PER_REPORT == phases[node] and (node >= paused_count or now_s < FAULT_TIME_S):
+            is_running = node >= paused_count or now_s < FAULT_TIME_S
+            if is_running and tick % TICKS_PER_REPORT == phases[node]:
+                session.last_message_time_s = session.periodic_time_s = now_s
+            elif is_running and generator.random() < urgent_reports_per_s * TICK_INTERVAL_S:
                 session.last_message_time_s = now_s
         if suspects := detector.find_suspects(sessions, nodes, now_s):
             notices.append((now_s, suspects))
@@ -29,8 +32,9 @@ def collect_notices(seed, site_size, paused_count):
 
 
 @pytest.mark.parametrize("seed", range(5))
-def test_large_site_is_named_once_and_before_a_child_of_a_sparse_link_suspects_it(seed):
-    [(time_s, suspects)] = collect_notices(seed, 50, paused_count=50)
+@pytest.mark.parametrize("urgent_reports_per_s", [0, 8])
+def test_large_site_is_named_once_and_before_a_child_of_a_sparse_link_suspects_it(seed, urgent_reports_per_s):
+    [(time_s, suspects)] = collect_notices(seed, 50, 50, urgent_reports_per_s)
     assert FAULT_TIME_S < time_s < FAULT_TIME_S + 0.3
     assert len(suspects) == OVERDUE_SESSION_COUNT and max(suspects) < 50
 

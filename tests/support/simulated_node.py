@@ -47,6 +47,9 @@ class SimulatedNode:
             suspected_sources=self.suspected_sources,
         )
 
+    def record_silent_site(self, site: int) -> None:
+        pass
+
     def set_leader_contact(self, has_leader: bool) -> None:
         self.has_leader = has_leader
 

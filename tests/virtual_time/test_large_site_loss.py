@@ -3,7 +3,6 @@
 import asyncio
 
 import numpy as np
-import pytest
 from msgspec.structs import replace
 
 from relaytree.model.scenario import DEMAND_DTYPE, Scenario
@@ -20,7 +19,7 @@ async def pause_large_site(run):
     await run.injector.apply_fault("pause", "site:site-1", [f"node-{node + 1}" for node in range(EDGE_COUNTS[0])])
 
 
-def simulate_site_loss(directory, **options):
+def simulate_site_loss(directory, script=pause_large_site, **options):
     channels = [replace(create_channel(index, 50), fps=5.0) for index in range(CHANNEL_COUNT)]
     trunks = [
         create_trunk(0, 1),
@@ -32,7 +31,7 @@ def simulate_site_loss(directory, **options):
     edges = range(EDGE_COUNTS[0] + 1, sum(EDGE_COUNTS) + 1)
     demand = np.array([(0, channel, edge, 1) for channel in range(CHANNEL_COUNT) for edge in edges], DEMAND_DTYPE)
     scenario = Scenario(create_topology(EDGE_COUNTS, trunks, channels), demand)
-    report, _ = simulate_scenario(scenario, directory, FAULT_TIME_S + 3, pause_large_site, **options)
+    report, _ = simulate_scenario(scenario, directory, FAULT_TIME_S + 3, script, **options)
     return report, read_streams(directory)
 
 
@@ -43,7 +42,19 @@ def test_streams_behind_a_paused_site_resume_soon_after_the_frontends_notice(tmp
     assert min(stalls_s) > 0.5 and max(stalls_s) < MAX_STALL_S, (min(stalls_s), max(stalls_s))
 
 
-@pytest.mark.xfail(reason="WN1", strict=True, raises=AssertionError)
+def test_only_the_children_of_a_paused_site_change_their_parents(tmp_path):
+    _, streams = simulate_site_loss(tmp_path)
+    observations = streams[0].pair.observations
+    sites = [node.site for node in observations.topology.nodes]
+    fault_time_s = observations.manifest.start_time_s + FAULT_TIME_S
+    repairs = [
+        (subscription.channel, sites[subscription.child])
+        for subscription in observations.subscriptions.subscriptions
+        if fault_time_s < subscription.grant_time_s < fault_time_s + MAX_STALL_S
+    ]
+    assert sorted(repairs) == [(channel, site) for channel in range(CHANNEL_COUNT) for site in (2, 3)]
+
+
 def test_streams_behind_a_paused_site_survive_on_a_slow_host(tmp_path):
     """The jitter stands for the ticks and the waits of nodes that share a host."""
     report, _ = simulate_site_loss(tmp_path, load=LoadSettings(warm_up_s=3), cpu_time_scale=24, jitter_ms=60)

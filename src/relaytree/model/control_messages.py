@@ -55,6 +55,7 @@ class SequencedReport(_Message, gc=False):
     state: NodeReport  # With empty `viewer_counts`.
     viewer_counts: bytes = b""  # Little-endian uint32 pairs (channel, count); the last pair of a channel counts.
     cut_sites: tuple[str, ...] = ()  # From a new tunnel: the sites where neither the frontend nor a node answers.
+    is_periodic: bool = False  # The next such report, or a `Heartbeat`, follows after `REPORT_INTERVAL_S`.
 
 
 class Heartbeat(_Message):
@@ -75,6 +76,12 @@ class Acknowledgement(_Message):
 
 class ReportRequest(_Message):
     """The frontend found the node in the topology, and expects reports that begin with a snapshot."""
+
+
+class SilentSiteNotice(_Message):
+    """The frontend misses the messages of all of `site`, from which the node has a link, and has told a leader."""
+
+    site: Counter
 
 
 class Probe(_Message):
@@ -163,6 +170,6 @@ class EntryChunk(_Message):
 
 
 NodeMessage = NodeHello | SequencedReport | Heartbeat | DelayReport | ProbeResult | ConfirmationRequest
-MessageToNode = NodeUpdate | Acknowledgement | ReportRequest | Probe | Confirmation
+MessageToNode = NodeUpdate | Acknowledgement | ReportRequest | SilentSiteNotice | Probe | Confirmation
 FrontendMessage = FrontendState | StartRequest
 PlannerMessage = PlannerHeartbeat | EntryChunk | StartGrant | ProbeBatch | ConfirmationBatch

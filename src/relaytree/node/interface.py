@@ -321,6 +321,9 @@ class DataPlane(Protocol):
         It may be called many times in a row and inside any method, so it should only schedule the report.
         """
 
+    def record_silent_site(self, site: int) -> None:
+        """Take a frontend's notice that the whole of `site` is silent, so that an epoch will probably replace it."""
+
     def set_leader_contact(self, has_leader: bool) -> None:
         """Record whether a leading planner receives the reports. Only then do the plan's refusals bind the node."""
 

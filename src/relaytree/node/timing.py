@@ -31,8 +31,8 @@ UNPLANNED_CHILD_TIMEOUT_S = PING_INTERVAL_S + SUSPICION_TIMEOUT_S
 
 # A stream ends this long after the origin sent its last live data.
 STALL_TIMEOUT_S = RECOVERY_BOUND_S - RESPONSE_MARGIN_S
-# A repair on a path of over 400 ms has a long round trip, so its streams end this long after a located failure.
-LONG_PATH_TIMEOUT_S = RECOVERY_BOUND_S - RESPONSE_MARGIN_S / 3
+# A path of over 400 ms or a sparse link delays a repair, so their streams end this long after a located failure.
+SLOW_REPAIR_TIMEOUT_S = RECOVERY_BOUND_S - RESPONSE_MARGIN_S / 3
 # A request is refused this long after it arrived. A gap marker is due this long after the start of an outage.
 ADMISSION_TIMEOUT_S = OUTAGE_TIMEOUT_S = STALL_TIMEOUT_S - CHECK_INTERVAL_S
 # A stream whose connection was closed by a pause of its edge ends this long after the pause, unless it has a parent.
@@ -43,6 +43,8 @@ GAP_TIMEOUT_S = STALL_TIMEOUT_S - SUSPICION_TIMEOUT_S
 REPAIR_DURATION_S = GAP_TIMEOUT_S - SUSPICION_TIMEOUT_S
 # In this last part of that time, the epoch of a repair is overdue, and every link with capacity is asked.
 PATH_SEARCH_DURATION_S = REPAIR_DURATION_S - RECOVERY_BOUND_S / 4
+# How long repairs wait for the planner after a frontend's notice of a silent site. A local repair can still follow.
+SITE_NOTICE_DURATION_S = RECOVERY_BOUND_S / 2
 # How long a node keeps a working parent after the grant of another, and waits before it returns to its primary parent.
 OVERLAP_DURATION_S = RECOVERY_BOUND_S / 4
 # A channel stays watched this long after a refusal or an end, so that a retry continues the join or the repair.

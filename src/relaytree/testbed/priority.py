@@ -17,6 +17,8 @@ import psutil
 
 # An emulator or a load worker handles the frames of many nodes. If it waits for a CPU, every link seems to be too slow.
 _NODES_PER_DATA_PATH_WEIGHT, _NODES_PER_CONTROL_WEIGHT = 3, 32
+# Above this size, one failure makes hundreds of nodes runnable, while a planning step divides its weight among threads.
+_LARGE_CLUSTER_NODE_COUNT = 500
 _LINKS_PER_WEIGHT = 2
 _WEIGHT_FACTOR_PER_NICE_STEP = 1.25
 _MAX_NICE_STEP_COUNT = 20
@@ -26,8 +28,8 @@ _MIN_BALANCING_INTERVAL_S, _MAX_BALANCING_CPU_SHARE = 1.0, 0.05
 
 def raise_session_priority(node_count: int, is_control_plane: bool = False) -> None:
     """Make the weight of the caller's session proportional to `node_count`. This requires CAP_SYS_NICE."""
-    nodes_per_weight = _NODES_PER_CONTROL_WEIGHT if is_control_plane else _NODES_PER_DATA_PATH_WEIGHT
-    _set_session_weight("self", node_count / nodes_per_weight)
+    control_weight = node_count / _NODES_PER_CONTROL_WEIGHT * max(1, node_count / _LARGE_CLUSTER_NODE_COUNT)
+    _set_session_weight("self", control_weight if is_control_plane else node_count / _NODES_PER_DATA_PATH_WEIGHT)
 
 
 class NodeWeightBalancer:

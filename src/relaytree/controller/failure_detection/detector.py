@@ -9,7 +9,7 @@ No single broken path makes a node lost:
     fails              both fail                            the suspect is lost, with its site's other silent nodes
     fails              one succeeds                         the trunk is lost, unless a second pair of nodes can use it
 
-A large site whose silence a frontend has noticed is lost as soon as all pings fail and two other sites suspect it.
+A large site whose silence a frontend has noticed is lost once its pings fail and two other sites suspect it.
 A node returns when it answers a ping, and a trunk when a data probe crosses it. A quick return shows that the verdict
 came from an overloaded machine, and lengthens timeouts for a while.
 
@@ -284,7 +284,7 @@ class FailureDetector:
             self._evaluate_trunks(site, probe_round, now_s)
             failed_suspects = self._find_failed_suspects(site, probe_round, now_s)
             if self._is_whole_site_lost(site, probe_round):
-                self._evaluate_nodes(self._probe_rounds.pop(key), set(probe_round.pings), now_s)
+                self._record_lost_nodes(self._probe_rounds.pop(key).pings.keys() - probe_round.returned_nodes, now_s)
             elif probe_round.is_complete_without(failed_suspects):
                 self._evaluate_nodes(self._probe_rounds.pop(key), failed_suspects, now_s)
         self._evaluate_detour_checks(now_s)
@@ -463,11 +463,15 @@ class FailureDetector:
         return failed_suspects
 
     def _is_whole_site_lost(self, site: int, probe_round: _ProbeRound) -> bool:
-        """If no node of a large site answers, suspicions from several other sites replace the slower data probes."""
-        pings, nodes = probe_round.pings.values(), self._topology.nodes
+        """If no node of a large site answers, suspicions from several other sites replace the slower data probes.
+
+        Half of the pings suffice, because a frontend's estimate of some round trips, and so their timeout, is too long.
+        """
+        nodes = self._topology.nodes
         if not probe_round.is_site_silent or probe_round.get_reached_nodes():
             return False
-        if not all(ping.is_complete and ping.outcome == ProbeOutcome.NO_ANSWER for ping in pings):
+        outcomes = [ping.outcome for ping in probe_round.pings.values()]
+        if min(outcomes) != ProbeOutcome.NO_ANSWER or 2 * outcomes.count(ProbeOutcome.NO_ANSWER) <= len(outcomes):
             return False
         reporter_sites = {
             nodes[reporter].site

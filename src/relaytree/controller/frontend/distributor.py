@@ -1,6 +1,7 @@
 """A frontend's delivery of saved epochs to its nodes."""
 
 import asyncio
+import math
 import time
 from dataclasses import dataclass
 from itertools import chain, islice
@@ -28,6 +29,7 @@ class NodeSession:
     incarnation: int
     epoch: int | None  # The latest epoch that the node holds or was sent.
     last_message_time_s: float
+    periodic_time_s: float = math.inf  # Of the latest periodic report or heartbeat.
     node: int | None = None  # None until a saved topology has the node's name.
     round_trip_s: float | None = None
     held_epoch: tuple[int, str] = (0, "")  # The epoch and the hash in the node's hello.

@@ -14,7 +14,7 @@ import structlog
 from relaytree.controller.clock import StallAwareClock
 from relaytree.controller.frontend.distributor import Distributor, NodeSession
 from relaytree.controller.frontend.planner_link import PlannerLink
-from relaytree.controller.frontend.silent_sites import SilentSiteDetector
+from relaytree.controller.frontend.silent_sites import SilentSiteDetector, list_child_nodes
 from relaytree.controller.report_table import ReportTable, count_report_entries, find_report_error, restrict_report
 from relaytree.controller.timing import BATCH_DELAY_S, DISCONNECTION_TIMEOUT_S, PING_TIMEOUT_S, TICK_INTERVAL_S
 from relaytree.model.confirmation_messages import Confirmation, ConfirmationRequest
@@ -36,6 +36,7 @@ from relaytree.model.control_messages import (
     ProbeResult,
     ReportRequest,
     SequencedReport,
+    SilentSiteNotice,
     StartGrant,
 )
 from relaytree.model.credentials import Credential, SignedCredentials, has_later_rotation, merge_credentials
@@ -182,6 +183,8 @@ class Frontend:
             return  # The message was buffered, and another session may have the node by now.
         session.last_message_time_s = self._now_s
         if isinstance(message, SequencedReport | Heartbeat):
+            if isinstance(message, Heartbeat) or message.is_periodic:
+                session.periodic_time_s = self._now_s
             if isinstance(message, SequencedReport):
                 self._handle_report(session, message)
             is_throttled = isinstance(message, SequencedReport) and not self._charge_report(session, message.state)
@@ -337,11 +340,17 @@ class Frontend:
                 link.connection.send(self.distributor.start_request)
 
     def _report_silent_sites(self, now_s: float) -> None:
-        nodes = () if self.distributor.builder is None else self.distributor.builder.plan.topology.nodes
-        if suspects := self._silent_sites.find_suspects(self.distributor.sessions, nodes, now_s):
+        if (builder := self.distributor.builder) is None:
+            return
+        plan, sessions = builder.plan, self.distributor.sessions
+        if suspects := self._silent_sites.find_suspects(sessions, plan.topology.nodes, now_s):
             for link in self.links:
                 link.pending.silent_nodes += suspects
-            self._schedule_flush()
+                link.flush_pending()
+        for site in sorted({plan.topology.nodes[node].site for node in suspects}) if self.has_leader else ():
+            notice = encode_message(SilentSiteNotice(site))
+            for node in filter(sessions.__contains__, list_child_nodes(plan, site)):
+                sessions[node].connection.send_encoded(notice)
 
     def _update_leader_contact(self, now_s: float) -> None:
         self.has_leader = any(link.is_leader(now_s) for link in self.links)

@@ -23,6 +23,7 @@ from relaytree.model.control_messages import (
     ProbeResult,
     ReportRequest,
     SequencedReport,
+    SilentSiteNotice,
 )
 from relaytree.model.credentials import SignedCredentials, has_later_rotation
 from relaytree.model.neighbors import Neighbor
@@ -71,6 +72,8 @@ class ControlledNode(Protocol):
     def create_report(self, is_snapshot: bool) -> NodeReport: ...
 
     def set_report_callback(self, callback: Callable[[], None]) -> None: ...
+
+    def record_silent_site(self, site: int) -> None: ...
 
     def set_leader_contact(self, has_leader: bool) -> None: ...
 
@@ -198,6 +201,8 @@ class ControlClient:
         elif isinstance(message, ReportRequest) and self._node.plan.epoch is not None:
             session.is_reporting = True
             self._send_report(is_snapshot=True)
+        elif isinstance(message, SilentSiteNotice):
+            self._node.record_silent_site(message.site)
         elif isinstance(message, Probe):
             self._answer_probe(session, message)
         else:
@@ -237,7 +242,7 @@ class ControlClient:
         while True:
             for _ in range(round(DELAY_REPORT_INTERVAL_S / REPORT_INTERVAL_S)):
                 self._node.set_leader_contact(any(each.has_leader for each in self.pool.get_sessions()))
-                has_sent_report = self._send_report(is_snapshot=False)
+                has_sent_report = self._send_report(is_snapshot=False, is_periodic=True)
                 for session in self.pool.get_sessions():
                     if not (has_sent_report and session.is_reporting):
                         self.pool.send_request(session, _ENCODED_HEARTBEAT)
@@ -298,7 +303,7 @@ class ControlClient:
         interval_s = max(MIN_URGENT_REPORT_INTERVAL_S, budget.compute_wait_s(1), self.pool.host_delay_s)
         self._next_urgent_report_time_s = now_s + interval_s
 
-    def _send_report(self, is_snapshot: bool) -> bool:
+    def _send_report(self, is_snapshot: bool, is_periodic: bool = False) -> bool:
         """Send a report to each frontend that expects reports, unless nothing changed; return whether it was sent."""
         sessions = [session for session in self.pool.get_sessions() if session.is_reporting]
         if not sessions:
@@ -316,6 +321,7 @@ class ControlClient:
         self._sequence += 1
         pairs = ((channel, min(count, MAX_REPORTED_VIEWER_COUNT)) for channel, count in viewer_counts.items())
         report = SequencedReport(self._start_epoch, self._sequence, state, array("I", chain(*pairs)).tobytes())
+        report.is_periodic = is_periodic
         if self._loop.time() < self._cut_sites_expiry_s:
             report.cut_sites = self._cut_sites
         encoded_report = encode_message(report)

@@ -45,6 +45,7 @@ from relaytree.node.timing import (
     PAUSE_RECOVERY_TIMEOUT_S,
     REPAIR_DURATION_S,
     RETRY_GRACE_S,
+    SITE_NOTICE_DURATION_S,
     STALL_TIMEOUT_S,
 )
 
@@ -387,6 +388,12 @@ class ForwardingCore:
             self.state.has_leader = has_leader
             for index in sorted(self.plan.refusals.keys() & self.state.channels.keys()):
                 self._schedule_update(self.state.channels[index])
+
+    def record_silent_site(self, site: int) -> None:
+        node, now_s = self.state, self.state.clock()
+        node.site_notice_end_times_s[site] = now_s + SITE_NOTICE_DURATION_S
+        node.checks.request_check(now_s)
+        node.environment.schedule_processing()
 
     # Channel updates.
 

@@ -576,6 +576,7 @@ class NodeState:
         self.counters = NodeCounters()
         self.is_draining = False
         self.has_leader = True  # A planner that can save epochs receives the node's reports.
+        self.site_notice_end_times_s: dict[int, float] = {}  # By site. See `subscriptions.site_losses`.
         self.overload = OverloadState(name, generator)
         self.filter_frames: FrameFilter = lambda _data, offsets: offsets
         self.report_callback: Callable[[], None] = lambda: None

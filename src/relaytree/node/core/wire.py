@@ -77,6 +77,7 @@ class PathState(IntEnum):
     HEALTHY = 0
     LOST = 1  # A child that has an alternative parent should use it; the node repairs the path for the others.
     FAILED = 2  # The node has tried all of its parents.
+    AWAITING_PLAN = 3  # A site on the path is silent. A child asks no other parent, unless that is its primary one.
 
 
 class KeepaliveKind(IntEnum):

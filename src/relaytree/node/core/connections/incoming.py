@@ -9,7 +9,7 @@ from relaytree.node.core.buffers.steady_kernel import LINK_ADDRESS, READ_FIELD_C
 from relaytree.node.core.forwarding import clock_notices, frames, stale_frames
 from relaytree.node.core.links.shaper import TOKEN_WAIT_DURATION_S, Connection
 from relaytree.node.core.state import ROUND_TRIP_SAMPLE_COUNT, IncomingLink, NodeState, Phase
-from relaytree.node.core.subscriptions import moves
+from relaytree.node.core.subscriptions import moves, site_losses
 from relaytree.node.core.subscriptions.upstream import UpstreamManager
 from relaytree.node.core.wire import (
     FRAME_ROUTING_HEADER,
@@ -330,6 +330,8 @@ class IncomingLinkManager:
                 continue
             silence_start_s = max(link.receive_time_s + link.extra_silence_s, link.answer_time_s)
             suspicion_time_s = silence_start_s + timeout_s if expects_data else math.inf
+            if link.extra_silence_s and now_s < site_losses.get_notice_end_s(node, link.source):
+                suspicion_time_s -= timeout_s  # The verdict waits for it, and a wrong one starts no repair.
             is_settled = link.extra_silence_s and suspicion_time_s >= now_s and not link.is_source_slow
             is_ping_optional = is_settled and (is_host_contended or _is_ping_optional(link))
             ping_time_s = link.ping_time_s + (SPARSE_PING_DELAY_S if is_ping_optional else 0.0)

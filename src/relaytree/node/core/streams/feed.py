@@ -26,10 +26,11 @@ from relaytree.node.timing import (
     CHECK_INTERVAL_S,
     DISPLACEMENT_DURATION_S,
     GAP_TIMEOUT_S,
+    HEARTBEAT_INTERVAL_S,
     KEEPALIVE_INTERVAL_S,
     LATE_REFUSAL_DELAY_S,
-    LONG_PATH_TIMEOUT_S,
     OUTAGE_TIMEOUT_S,
+    SLOW_REPAIR_TIMEOUT_S,
     STALL_TIMEOUT_S,
     SUSPICION_TIMEOUT_S,
 )
@@ -62,7 +63,7 @@ class ChannelFeed:
         self._viewer_count = 0
         self.rate_meter = RateMeter()
         self.is_unavailable = False  # A request was refused while no stream was open, and none has started since.
-        self._is_watched = False
+        self._is_watched = self._is_sparse = False
         self._grace_end_s = -math.inf
         self._progress = PathProgress()
         self._live_sequence = -1  # Of the newest frame or keepalive, but not of a grant.
@@ -145,7 +146,7 @@ class ChannelFeed:
         if now_s >= progress.silence_deadline_s:
             progress.record_fault(now_s)
         previous_send_time_s = progress.live_time_s
-        if now_s >= previous_send_time_s + STALL_TIMEOUT_S and not self._check_stall(now_s):
+        if not self._check_stall(now_s):
             return
         admission, ingest_time_us = self._admission, self._clocks.read_ingest_time_us(frame)
         ingest_time_s, is_newest = ingest_time_us / 1e6, sequence > admission.last_sequence
@@ -281,6 +282,7 @@ class ChannelFeed:
         if self._is_watched:
             self._delay_bound_s, arrival_interval_s = self._get_limits_s()
             self._progress.set_limits(self._delay_bound_s, arrival_interval_s)
+            self._is_sparse = arrival_interval_s > HEARTBEAT_INTERVAL_S
 
     def _postpone_stall_timer(self) -> bool:
         """Return whether the feed has been steady for so long that only a stall can be due, and none is."""
@@ -479,13 +481,13 @@ class ChannelFeed:
         self._set_timer(cohort.gap_deadline_s if is_behind else cohort.stall_deadline_s)
 
     def _compute_stall_deadline(self, live_send_time_s: float) -> float:
-        """On a long path, the deadline counts from the failure that has stopped the data, if its time is known."""
-        deadline_s = live_send_time_s + STALL_TIMEOUT_S
-        if self._is_watched and self._progress.delay_s > MAX_PATH_DELAY_S:
+        """On a long path or at a low frame rate, it counts from the failure that has stopped the data, if known."""
+        deadline_s, delay_s = live_send_time_s + STALL_TIMEOUT_S, self._progress.delay_s
+        if self._is_watched and (self._is_sparse or min(delay_s, self._delay_bound_s) > MAX_PATH_DELAY_S):
             failure_time_s = self._data_plane.get_failure_time_s(self._channel)
-            arrival_time_s = live_send_time_s + MAX_PATH_DELAY_S
-            if self._delay_bound_s > MAX_PATH_DELAY_S and failure_time_s < arrival_time_s + KEEPALIVE_INTERVAL_S:
-                return max(deadline_s, min(failure_time_s, arrival_time_s) + LONG_PATH_TIMEOUT_S)
+            arrival_time_s = live_send_time_s + min(delay_s, MAX_PATH_DELAY_S)
+            if failure_time_s < arrival_time_s + KEEPALIVE_INTERVAL_S:
+                return max(deadline_s, min(failure_time_s, arrival_time_s) + SLOW_REPAIR_TIMEOUT_S)
         return deadline_s
 
     def _compute_gap_deadline(self, live_send_time_s: float) -> float:
@@ -494,7 +496,8 @@ class ChannelFeed:
 
     def _check_stall(self, now_s: float) -> bool:
         """End the streams if their stall deadline has passed. Return whether the channel is still watched."""
-        if now_s >= self._compute_stall_deadline(self._progress.live_time_s):
+        live_time_s = self._progress.live_time_s
+        if now_s >= live_time_s + STALL_TIMEOUT_S and now_s >= self._compute_stall_deadline(live_time_s):
             self._end_stalled_viewers(now_s)
         return self._is_watched
 

@@ -142,7 +142,7 @@ class DownstreamManager:
         children = channel.children
         is_forced |= state is not children.path_state or children.is_notice_due
         is_forced |= channel.excess_delay_ms != children.notified_excess_delay_ms
-        if not is_forced and channel.delay_ms == children.notified_delay_ms:
+        if not is_forced and (channel.delay_ms == children.notified_delay_ms or state is PathState.AWAITING_PLAN):
             return
         children.record_notice(state, channel.delay_ms, channel.excess_delay_ms)
         for downstream in channel.get_granted_downstreams():
@@ -361,6 +361,8 @@ class DownstreamManager:
     def _is_ancestor_repairing(self, downstream: Downstream) -> bool:
         """Return whether an ancestor is repairing the path, and the child has no better option."""
         active = downstream.channel.route.active
+        if downstream.channel.children.path_state is PathState.AWAITING_PLAN:
+            return not downstream.is_backup and downstream.link.target != downstream.channel.route.last_parent
         if active is None or active.path_state is not PathState.LOST:
             return False
         plan, child = self._node.plan, downstream.link.target

@@ -28,7 +28,7 @@ from relaytree.node.core.state import (
     Upstream,
     has_count_changed,
 )
-from relaytree.node.core.subscriptions import admission_probes, missing_frames, moves
+from relaytree.node.core.subscriptions import admission_probes, missing_frames, moves, site_losses
 from relaytree.node.core.subscriptions.missed_failovers import select_first_sequence
 from relaytree.node.core.subscriptions.parent_selection import (
     Demand,
@@ -200,6 +200,8 @@ class UpstreamManager:
             self.fail_upstream(upstream, Refusal("unreachable", f"{name} waits for {node.plan.name}"))
 
     def _will_request_other_parent(self, channel: Channel) -> bool:
+        if channel.children.path_state is PathState.AWAITING_PLAN:
+            return False
         demand = compute_demand(channel)
         return not _is_repaired_above(channel, demand) and select_parent(self._node, channel, demand) is not None
 
@@ -437,6 +439,8 @@ class UpstreamManager:
             deadlines_s.append(
                 now_s + timing.CHECK_INTERVAL_S + self._node.overload.cpu.round_trip_delay_s * route.is_held
             )
+        elif channel.children.path_state is PathState.AWAITING_PLAN:
+            deadlines_s.append(site_losses.compute_wait_end_s(self._node, channel))
         elif channel.missing_ranges:
             deadlines_s += [now_s + timing.SUSPICION_TIMEOUT_S, *(each.deadline_s for each in channel.missing_ranges)]
         if route.retry_time_s > now_s:
@@ -706,7 +710,8 @@ class UpstreamManager:
                 channel.slowdown.clear_deadline()  # The streams have recovered from that slowdown.
             lost_range = FrameRange(channel.buffer.last_sequence + 1, OPEN_END, Purpose.LIVE, deadline_s)
             missing_frames.require_frames(channel, lost_range, now_s)
-            self.allow_retry(channel)
+            route.tried_parents.clear()
+            route.retry_time_s, route.retry_count = 0.0, 0
             if not demand.requires_backup:
                 self._probe_link(node.incoming_links.get(route.parents[1]), now_s)
         # A new round would abandon a pending request to a deputy or a bypass, for parents that have just failed.
@@ -724,6 +729,11 @@ class UpstreamManager:
             candidate.probe_time_s = now_s + timing.CYCLE_PROBE_INTERVAL_S
             if channel.children.downstreams:
                 self._send_cycle_probe(candidate)
+        if now_s < site_losses.compute_wait_end_s(node, channel):
+            link = None if route.candidate else select_parent(node, channel, demand._replace(requires_backup=False))
+            if link is not None:
+                self._open_upstream(channel, link, demand, now_s)
+            return PathState.AWAITING_PLAN
         is_repaired_above = _is_repaired_above(channel, demand)
         if route.candidate is None and not is_repaired_above:
             self._request_channel(channel, demand, now_s)
