@@ -288,7 +288,7 @@ class Checker:
                 is_part, is_marked = name.count(".") == 2, is_marked or is_gap or is_discontinuous
                 self.counts["HLS parts" if is_part else "HLS segments"] += 1
                 # A new origin's first playlist begins with a gap that stands for no frame.
-                if is_gap and f"{int(name.partition('.')[0]) + 1}.0.ts" in first_names and name.endswith(".0.ts"):
+                if is_gap and f"{int(name.partition('.')[0]) + 1}.0.ts" in first_names:
                     self.add_result("(HLS placeholder)", time_s, name, session)
                     continue
                 if is_gap:

@@ -127,11 +127,16 @@ class ClientProcess:
                 datagram = header * (publisher["protocol"] == "rtp") + data[offset : offset + 1316]
                 udp_socket.sendto(datagram, ("127.0.0.1", publisher["port"]))
 
+        async def read_response(reader):
+            with contextlib.suppress(OSError):
+                return await reader.read(4096), time.time()
+            return "reset", time.time()
+
         async def send_request():
             reader, writer = await asyncio.open_connection(url.hostname, url.port, ssl=self.context)
             path = f"/v1/channels/{publisher['channel']}/stream.ts?token={self.tokens['publish']}"
             writer.write(f"PUT {path} HTTP/1.1\r\nHost: {url.netloc}\r\nTransfer-Encoding: chunked\r\n\r\n".encode())
-            response = asyncio.ensure_future(reader.read(4096))
+            response = asyncio.ensure_future(read_response(reader))
             with contextlib.closing(writer):
                 await send_pictures(lambda data: writer.write(b"%x\r\n%b\r\n" % (len(data), data)), response.done)
                 return await response
@@ -140,10 +145,10 @@ class ClientProcess:
             await send_pictures(send_datagrams, lambda: False)
         while True:
             try:
-                result = await send_request()
+                result, time_s = await send_request()
             except (OSError, RuntimeError) as error:
-                result = error
-            publisher["errors"].append((time.time(), repr(result)))
+                result, time_s = error, time.time()
+            publisher["errors"].append((time_s, repr(result)))
             await asyncio.sleep(0.2)
 
     async def request_stream(
