@@ -126,6 +126,7 @@ at that time, so a later entry can replace its mechanism or its figures. The [ma
 - [The promise checker and the load that feeds it](promise-checker.md)
 - [Excuses that hid broken promises](strict-checker.md)
 - [Independent check of the promises](independent-check.md)
+- [The final check of the promises](final-promise-check.md)
 - [The whole system on virtual time](virtual-time.md)
 - [The simulator](simulator.md)
 - [The local cluster: supervisor, link emulator and CPU sharing](local-cluster.md)
