@@ -1,10 +1,13 @@
 """A poll reads every connection, but only as much as the node can forward in a short time."""
 
 import contextlib
+import itertools
 import socket
+from types import SimpleNamespace
 
 import pytest
 
+from relaytree.node.io import reader as reader_module
 from relaytree.node.io.receive_arena import MIN_READ_SIZE
 from relaytree.node.io.socket_state import SocketState
 from tests.support.connections import Reader
@@ -42,15 +45,20 @@ def test_slow_polls_read_less_of_each_connection_and_quick_ones_more():
         assert not reader.has_unread_input
 
 
-def test_idle_time_does_not_enlarge_a_poll_whose_cost_is_unmeasured():
-    """The replays of many joins cost ten times as much for each byte as steady frames."""
+@pytest.mark.parametrize(("round_duration_s", "expected_size"), [(0.001, MIN_READ_SIZE + 1000), (0.1, MIN_READ_SIZE)])
+def test_poll_after_other_work_reads_more_until_its_duration_is_over(round_duration_s, expected_size, monkeypatch):
+    clock = SimpleNamespace(monotonic=itertools.count(step=round_duration_s).__next__)
+    monkeypatch.setattr(reader_module, "time", clock)
     reader = Reader()
-    initial_size = reader.compute_max_size()
+    for _ in range(10):
+        reader.adjust_poll_size(0.1)
     reader.start_poll(other_duration_s=1.0)
-    assert reader.compute_max_size() == initial_size
-    reader.adjust_poll_size(0.04)
-    reader.start_poll(other_duration_s=0.0)
-    assert reader.compute_max_size() == initial_size // 2
+    with contextlib.ExitStack() as stack:
+        pairs = [stack.enter_context(connect_local_sockets()) for _ in range(10)]
+        for _, peer_socket in pairs:
+            peer_socket.sendall(bytes(MIN_READ_SIZE + 1000))
+        states = [SocketState(descriptor=own_socket.fileno()) for own_socket, _ in pairs]
+        assert list(map(len, reader.read_states(states))) == [expected_size] * 10
 
 
 def test_connection_that_a_handler_removes_is_not_read_again():

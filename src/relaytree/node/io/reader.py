@@ -1,5 +1,6 @@
 """Reads the connections that have input into the receive arena."""
 
+import time
 from array import array
 from bisect import bisect_left
 from collections.abc import Sequence
@@ -64,10 +65,8 @@ class BatchReader:
 
     def start_poll(self, other_duration_s: float) -> None:
         """`other_duration_s` is the time since the previous poll's start that was not spent on its reads and writes."""
-        duration_s = min(_FORWARDING_TIME_RATIO * other_duration_s, _MAX_POLL_DURATION_S)
-        # No poll exceeds `_MAX_POLL_SIZE`, because an idle node has that `_poll_size` without any measurement.
-        duration_s = min(duration_s, _POLL_DURATION_S * _MAX_POLL_SIZE / self._poll_size)
-        self._max_duration_s = max(duration_s, _POLL_DURATION_S)
+        duration_s = _FORWARDING_TIME_RATIO * other_duration_s
+        self._max_duration_s = min(max(duration_s, _POLL_DURATION_S), _MAX_POLL_DURATION_S)
 
     def compute_max_size(self) -> int:
         """Return how many bytes the present poll may read."""
@@ -81,9 +80,13 @@ class BatchReader:
             self._poll_size = min(max(size, _MIN_POLL_SIZE), _MAX_POLL_SIZE)
 
     def read_connections(self, events: Sequence[tuple[int, int]], now_s: float) -> None:
-        """`events` is from epoll. All connections get an equal share of the poll's size, and then of the rest."""
+        """`events` is from epoll. All connections get an equal share of `_poll_size`, and then of the rest.
+
+        A longer poll ends after its duration too, because a burst of replays costs far more than `_poll_size` implies.
+        """
         arena, handler, remaining_size = self._arena, self._handler, self.compute_max_size()
-        requests, max_size = array("q", chain.from_iterable(events)), max(remaining_size // len(events), MIN_READ_SIZE)
+        extra_size, end_time_s = remaining_size - self._poll_size, time.monotonic() + self._max_duration_s
+        requests, max_size = array("q", chain.from_iterable(events)), max(self._poll_size // len(events), MIN_READ_SIZE)
         unfinished_requests: list[int] = []
         ended_descriptors = []
         while requests:
@@ -116,9 +119,11 @@ class BatchReader:
                 elif result == CLOSED:
                     ended_descriptors.append(descriptor)
             del requests[: 2 * count]
-            if not requests and unfinished_requests and remaining_size > 0:
-                requests, unfinished_requests = array("q", unfinished_requests), []
-                max_size = max(2 * remaining_size // len(requests), MIN_READ_SIZE)
+            if not requests and unfinished_requests:
+                size = min(remaining_size - extra_size * (time.monotonic() > end_time_s), self._poll_size)
+                if size > 0:
+                    requests, unfinished_requests = array("q", unfinished_requests), []
+                    max_size = max(2 * size // len(requests), MIN_READ_SIZE)
         self.has_unread_input = bool(unfinished_requests)
         for descriptor in ended_descriptors:
             handler.handle_end(descriptor)
