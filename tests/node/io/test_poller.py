@@ -36,6 +36,8 @@ class BusyRelay(BatchReader):
         monkeypatch.setattr(request_queue, "_read_runnable_time_s", clock.thread_time)
         self._core = MagicMock(observe_time=clock.monotonic, process_events=self._process_events)
         self._core.state.has_only_sparse_channels.return_value = self._core.state.checks.is_settled = False
+        self._core.state.overload.cpu.crowding_delay_s = 0.0
+        self._callback_errors: list[dict] = []
         self._core.is_awaiting_answer.return_value = self._core.is_awaiting_tokens.return_value = False
 
     def run_until_complete(self, coroutine) -> None:
@@ -51,10 +53,12 @@ class BusyRelay(BatchReader):
 
         with asyncio.Runner(loop_factory=asyncio.SelectorEventLoop) as runner:
             runner.get_loop().time = lambda: self.time_s
+            runner.get_loop().set_exception_handler(lambda _loop, context: self._callback_errors.append(context))
             runner.run(run_poller())
 
     async def wait_until(self, condition) -> None:
         while not condition():
+            assert not self._callback_errors
             self.time_s += ITERATION_DURATION_S
             self.idle_time_s += ITERATION_DURATION_S
             await asyncio.sleep(0)
