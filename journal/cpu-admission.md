@@ -78,10 +78,15 @@ One run each. The second machine had other tenants, and its vCPUs' waits are giv
 
 So the ticks are the gain. A further run of the last row (166 s of waits) was void, and found a `KeyError` in the new code for resumes, which is fixed.
 
-Long ticks keep some time idle while frames approach their bound, so the faster machine admitted too much. An edge of a crowded host now also stops joins once one of its
-streams uses 80% of its bound, and a leaf's longest tick is 120 ms instead of 150 ms.
+Long ticks keep some time idle while frames approach their bound, so the faster machine admitted too much. The next version stopped an edge's joins once one of its
+streams used 80% of its bound, shortened a leaf's longest tick from 150 to 120 ms, and ignored split messages.
 
-Limiting all nodes as soon as the queue is long was not tried. Most of the first 4,000 pairs are admitted by nodes that are not yet limited, and the limited rate is about 1% a second.
+| run of that version | result |
+| --- | --- |
+| 1,216 nodes, seed 71, 100 s | No collapse: 5,651 live and 113 ends. It **failed** with just over 1% late frames. Half of them came in the 10 s around a steal of 2%, while the 5,850 pairs of the ramp still left only 3% idle. |
+| 300 nodes | 32 late pairs instead of 920, all during the joins, and none after the site's loss. But 4% of the edges had been limited, and stayed so at 12% idle time: 240 feasible refusals. |
+
+The run queue separates the two cases: 4.5 tasks for each CPU in the joins of 300 nodes, and 7 to 16 in the ramp. So joins now stop above six tasks, and already at half of the bound.
 
 The run queue is that of the whole machine. A node on two CPUs once refused a join because of the other CPUs' tasks, with a wait of 0.2 ms. The queue now counts only
 if the process waits 1.5 times as long as it runs.

@@ -83,10 +83,12 @@ def test_long_run_queue_and_little_idle_time_lengthen_ticks_and_checks(idle_shar
     assert (host.pressure.host_delay_s > 0) == is_crowded
 
 
-@pytest.mark.parametrize(("delay_share", "expected_count"), [(0.5, 100), (0.9, 0)])
-def test_crowded_host_refuses_joins_once_frames_have_little_slack(delay_share, expected_count):
+@pytest.mark.parametrize(
+    ("runnable_count", "delay_share", "expected_count"), [(8.0, 0.3, 100), (8.0, 0.6, 0), (4.0, 0.9, 100)]
+)
+def test_long_run_queue_stops_joins_once_frames_have_little_slack(runnable_count, delay_share, expected_count):
     host = Host()
-    host.add_samples(12, 0.002, delay_share, idle_share=0.1, runnable_count=4.0)
+    host.add_samples(12, 0.002, delay_share, idle_share=0.1, runnable_count=runnable_count)
     assert host.count_admitted_joins() == expected_count
 
 

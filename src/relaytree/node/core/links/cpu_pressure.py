@@ -28,7 +28,7 @@ _MIN_IDLE_SHARE, _MAX_CROWDED_IDLE_SHARE = 0.025, 0.15
 _DELAY_PER_RUNNABLE_TASK_S = 0.04
 _HALF_LIFE_S = 2 * SAMPLE_INTERVAL_S  # Of the moving averages.
 _LONGEST_WAIT_FACTOR = 40  # The scheduler delays a process in proportion to its work, as for an epoch.
-_MAX_DELAY_SHARE = 0.8
+_MAX_DELAY_SHARE, _MAX_CROWDED_DELAY_SHARE = 0.8, 0.5
 _DELAY_DECAY_FACTOR = 0.9  # For each sample, which has only one frame of each channel.
 _MIN_SLICE_COUNT = 8  # Fewer wake-ups give no mean.
 
@@ -127,7 +127,8 @@ class CpuPressure:
 
     def is_host_full(self, now_s: float) -> bool:
         """Return whether a join would delay running streams. Long ticks can leave a crowded host some idle time."""
-        return self.is_host_saturated(now_s) or (self.crowding_delay_s > 0 and self.delay_share > _MAX_DELAY_SHARE)
+        has_long_queue = self.crowding_delay_s > 0 and self._runnable_count > _MAX_RUNNABLE_COUNT
+        return self.is_host_saturated(now_s) or (has_long_queue and self.delay_share > _MAX_CROWDED_DELAY_SHARE)
 
     def get_refusal(self, now_s: float) -> Refusal | None:
         """Return why the node takes no join or move now, or None."""
