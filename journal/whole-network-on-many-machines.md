@@ -34,3 +34,11 @@ The layout is that of [many-machines.md](many-machines.md): 25 edges with 8 vCPU
 the earlier rounds lost 0.3 on average. Plain TCP of 500 Mbit/s between the edges of one metro had a p99 round trip of 125 to 434 ms, and each edge needs about 700.
 The first sheds came in that metro, at a node that received 69 of 160 Mbit/s. I first took the result for a regression, which the run of 5a5796e excludes.
 The longer stalls are not explained: some viewers were refused for most of the run, while a node's measured ingress stayed just below its requirement.
+
+## 100,000 pairs
+
+`whole_network.py` with `--seed 71 --pair-share 0.2 --duration 120`: all viewers ask within 30 s of a cold start, the kick-off follows, a gateway is killed at 62 s,
+Atlanta is paused from 72 to 80 s, and each planner for 2 s from 92 s. No delay is added between machines.
+
+32 machines with 8 vCPUs were too few. They saturated at about 35,000 pairs, with 0.12 core per edge and 13% steal, and the leader's machine lost 40% of its time.
+That leaves the question open, so the next run has 72 machines for the nodes, and the three with the least steal for the planners.
