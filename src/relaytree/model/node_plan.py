@@ -155,6 +155,7 @@ class NodePlan:
         self.origin_start: OriginStart | None = None
         self.is_drained = self.is_origin_closed = self.is_topology_changing = False
         self._descriptors: dict[int, Descriptor] = {}
+        self._declared_descriptors: dict[int, tuple[Channel, Descriptor]] = {}  # A cache.
         self._revoked_channels: set[int] = set()  # Refused because of a new descriptor or a higher priority.
         self._descriptor_epochs: dict[int, int] = {}  # By channel: when its descriptor last rose.
         self._planned_assignments: dict[int, OriginAssignment] = {}
@@ -262,7 +263,12 @@ class NodePlan:
         return assignment.node == self.index and assignment.switchover is None
 
     def get_descriptor(self, channel: int) -> Descriptor:
-        return self._descriptors.get(channel) or compute_declared_descriptor(self.directory.channels[channel])
+        if (descriptor := self._descriptors.get(channel)) is not None:
+            return descriptor
+        definition, entry = self.directory.channels[channel], self._declared_descriptors.get(channel)
+        if entry is None or entry[0] is not definition:
+            entry = self._declared_descriptors[channel] = definition, compute_declared_descriptor(definition)
+        return entry[1]
 
     def get_sources(self, channel: int) -> tuple[int, int]:
         """Return the nodes from which the site receives `channel` on the primary and on the backup plane."""

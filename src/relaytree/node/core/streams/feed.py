@@ -17,7 +17,7 @@ from relaytree.node.core.streams.delivery import ENDED, TIMELY, Delivery, Event
 from relaytree.node.core.streams.ordering import Gap, ReorderBuffer
 from relaytree.node.core.streams.progress import MAX_PATH_DELAY_S, PathProgress
 from relaytree.node.core.streams.rate_meter import RateMeter
-from relaytree.node.core.streams.steady_feeds import SteadyFeeds, SteadyRow
+from relaytree.node.core.streams.steady_feeds import STALL_ADVANCE_S, SteadyFeeds, SteadyRow
 from relaytree.node.core.streams.viewer import Clock, Cohort, SinkGroup, Viewer
 from relaytree.node.interface import Buffer, DataPlane
 from relaytree.node.origin_clocks import OriginClocks
@@ -225,7 +225,7 @@ class ChannelFeed:
         return self._clocks.read_ingest_time_us(frame), int(1e6 * self._delay_bound_s)
 
     def handle_replay_limit(self) -> None:
-        self._set_timer(self._clock.get_time_s())
+        self._expedite_timer()
 
     def handle_refusal(self, refusal: Refusal) -> None:
         self._admission.upstream_refusal, self._admission.grant_time_s = refusal, math.inf
@@ -292,7 +292,10 @@ class ChannelFeed:
         deadline_s = ingest_time_s + STALL_TIMEOUT_S
         if ingest_time_s < self._ingest_time_s + _MAX_DISPLACEMENT_S or deadline_s <= self._clock.get_time_s():
             return False
-        self._set_timer(deadline_s)
+        if deadline_s > self._clock.get_time_s() + STALL_ADVANCE_S:
+            self._steady_feeds.watch_stall(self._channel, self._clock, self._expedite_timer)
+        else:
+            self._set_timer(deadline_s)
         return True
 
     def _handle_timer(self) -> None:
@@ -338,6 +341,9 @@ class ChannelFeed:
         """A repair that was displaced at once does not restart the stall timeout. Otherwise return infinity."""
         start_s = self._progress.find_outage_start(self._progress.live_time_s)
         return start_s + STALL_TIMEOUT_S if self._progress.live_time_s < start_s + _MAX_DISPLACEMENT_S else math.inf
+
+    def _expedite_timer(self) -> None:
+        self._set_timer(self._clock.get_time_s())
 
     def _set_timer(self, deadline_s: float) -> None:
         """Make `_handle_timer` run at `deadline_s` or earlier."""

@@ -5,8 +5,10 @@ frames require no decision. Those only advance the row, and are written together
 the feed take its row back, and account for the frames in it.
 """
 
+import math
 from array import array
 from collections.abc import Callable, Sequence
+from functools import partial
 from typing import Any, NamedTuple, cast, get_type_hints
 
 import numpy as np
@@ -14,7 +16,9 @@ import numpy as np
 from relaytree.jit.integers import read_integer
 from relaytree.jit.kernels import compile_kernel
 from relaytree.model.records import KEYFRAME_FLAG, RECORD_HEADER
+from relaytree.node.core.streams.viewer import Clock
 from relaytree.node.interface import RECORD_OFFSET, Buffer
+from relaytree.node.timing import STALL_TIMEOUT_S
 
 # Takes a buffer and, for each frame in it: the `group_id` of its row, the offset and the size of its record, and in
 # microseconds its ingest time on this node's clock and its delay bound.
@@ -43,7 +47,7 @@ class SteadyRow(NamedTuple):
 
 
 _ROW_DTYPE = np.dtype(list(get_type_hints(SteadyRow).items()))
-_EMPTY_ROW = np.zeros(1, _ROW_DTYPE).item()
+STALL_ADVANCE_S = STALL_TIMEOUT_S / 2  # The shared timer fires at most once in this time.
 
 
 @compile_kernel(
@@ -84,6 +88,9 @@ class SteadyFeeds:
         self._get_time_s, self._write_records = get_time_s, write_records
         self._rows = np.zeros(0, _ROW_DTYPE)  # By channel.
         self._row_bytes = self._rows.view(np.uint8)
+        self._stall_callbacks: dict[int, Callable[[], None]] = {}
+        self._stall_deadline_s = math.inf
+        self._cancel_stall_timer: Callable[[], None] = lambda: None
 
     def add_row(self, channel: int, row: SteadyRow) -> None:
         if channel >= len(self._rows):
@@ -95,9 +102,32 @@ class SteadyFeeds:
         """Return the row's `arrival_time_s` and `ingest_time_s`."""
         return cast("tuple[float, float]", self._rows.item(channel)[1:3])
 
+    def watch_stall(self, channel: int, clock: Clock, callback: Callable[[], None]) -> None:
+        """Call `callback` once, shortly before the row's newest frame is `STALL_TIMEOUT_S` old, also after `take_row`.
+
+        All channels share one timer, because a timer for each would fire in vain in every such period.
+        """
+        self._stall_callbacks[channel] = callback
+        self._set_stall_timer(clock, self.get_newest_times_s(channel)[1] + STALL_TIMEOUT_S)
+
+    def _set_stall_timer(self, clock: Clock, deadline_s: float) -> None:
+        if deadline_s < self._stall_deadline_s:
+            self._cancel_stall_timer()
+            self._stall_deadline_s = deadline_s
+            self._cancel_stall_timer = clock.set_timer(deadline_s, partial(self._handle_stall_timer, clock))
+
+    def _handle_stall_timer(self, clock: Clock) -> None:
+        channels, self._stall_deadline_s = np.array(list(self._stall_callbacks), np.intp), math.inf
+        self._cancel_stall_timer = lambda: None
+        deadlines_s = self._rows["ingest_time_s"][channels] + STALL_TIMEOUT_S
+        is_due = deadlines_s <= clock.get_time_s() + STALL_ADVANCE_S
+        self._set_stall_timer(clock, float(deadlines_s.min(initial=math.inf, where=~is_due)))
+        for channel in channels[is_due].tolist():
+            self._stall_callbacks.pop(channel)()
+
     def take_row(self, channel: int) -> SteadyRow:
         row = SteadyRow(*self._rows.item(channel))
-        self._rows[channel] = _EMPTY_ROW
+        self._rows["next_sequence"][channel] = 0
         return row
 
     def write_frames(self, data: Buffer, offsets: "array[int]") -> Sequence[int]:
