@@ -48,7 +48,7 @@ For SRT it takes about a tenth more than MediaMTX, so that target is **missed**.
 - The shorter poll gave no gain in delay: the last byte's median was 12 to 17 ms, against 9 and 14. The forwarding tick of a busy origin grew to 8 ms or more in the same period, and
   the poll cannot run more often than that. I did not measure the two changes separately.
 - One of six runs again shed viewers, with 474 of 706 Mbit/s measured, a few seconds after the last join. So the bursts were not the cause, or not the only one.
-  The edge's buffers grow by 95 MB a second at that time; page faults there are my next guess.
+  The edge's buffers grow by 95 MB a second at that time; page faults there were my next guess. It was [wrong](bugs/HE1-rare-writes-of-a-busy-origin.md).
 
 A picture is complete at the origin well within 60 ms. Its first byte misses that at p99. Meeting it would require a hold of about 25 ms, which splits every picture of a paced
 stream and doubles the frames on the whole tree, for bytes that no decoder can use yet.
