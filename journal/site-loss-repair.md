@@ -4,4 +4,58 @@
 
 With all 1,216 nodes on one host and 5,300 pairs of 5 frames a second, the pause of Atlanta's 76 nodes ended 51 to 389 streams at other sites.
 [whole-network-cpu.md](whole-network-cpu.md) blamed the sum of the verdict, the epoch and the new subscriptions. A trace of every request showed
-that the local repairs delayed all three.
+that the local repairs delayed all three. No spare covers a site, so about 630 pairs sent 7,800 subscription requests in 3 s, and 3,500 were refused.
+That saturated the host. The planning step took 826 ms for 129 ms of CPU time, and the epoch arrived after the streams had ended.
+
+Atlanta is a transit site. These are the planner's repairs on an idle host:
+
+| pairs | below Atlanta | new trunk branches | new links | planning step, s |
+| ---: | ---: | ---: | ---: | ---: |
+| 5,100 | 633 | 584 | 491 | 0.09 to 0.12 |
+| 102,000 | 25,852 | 8,045 | 6,480 | 0.20 to 0.23 |
+| 508,000 | 137,015 | 16,751 | 11,498 | 0.28 to 0.38 |
+
+No local branch changes. So the least work is one request for each trunk branch, and the leaves need do nothing.
+
+## Decision
+
+A frontend that misses a whole site tells the nodes with a link from it. Their channels take the path state `AWAITING_PLAN`, in which a node asks
+only a new primary parent. `node/core/subscriptions/site_losses.py` has the conditions. If no epoch follows within 1 s, the usual repair starts, and can still succeed.
+
+| change | own gain |
+| --- | --- |
+| Wait for the plan. | On virtual time, with 948 pairs below a site of 26 nodes: 19,300 channel updates fell to 7,800, 32,500 messages to 6,900, and 3,300 refusals to none. The longest stall fell from 0.94 to 0.83 s. |
+| The verdict waits for half of the site's pings, not for all. | It had taken 0.68 s from the start of its probe round, and then took 0.37 to 0.43. A frontend measures a round trip when the node connects, which in a starting cluster can give 0.3 s. That cause is inferred. |
+| After the notice, a sparse link is suspected after 0.25 s. | The median suspicion came 0.24 to 0.32 s after the pause, instead of 0.47. The verdict needs two. |
+| Only periodic messages can be overdue. | A node with joins reports up to eight times a second, so its last message was overdue only after about 1 s. Found by reading; the unit test has that case. |
+| Below ten frames a second, a stream ends 1.9 s after the located failure. | The first ends came 1.72 to 1.76 s after the pause, instead of 1.40. The promise counts from the fault, and the former rule counted from the last frame's send time. |
+| In a local cluster of over 500 nodes, the planners and frontends get more CPU weight. | Not measured alone. With the first row, the step took 97 to 202 ms. |
+
+The wait costs the few pairs that a local repair would have served up to half a second. A link with 30 frames a second is often suspected before the notice, and a site with
+under 12 sessions at a frontend gets no notice. Both then repair as before.
+
+## Results
+
+`whole_network.py local --pair-share 0.01 --fault 62:kill:chicago-001:0 --fault '72:pause:atlanta-*:8'` with the trace, on 32 vCPUs, before
+[the longer batches of a crowded host](cpu-admission.md). The first column is a shortened run.
+
+| s after the pause | before, seed 102 | seed 201 | seed 202 | seed 203 |
+| --- | ---: | ---: | ---: | ---: |
+| first notice | 0.10 | 0.22 | 0.10 | 0.14 |
+| verdict | 0.80 | 0.62 | 0.52 | 0.53 |
+| median adoption of the epoch | 2.20 | 1.00 | 0.87 | 0.76 |
+| median grant of a repair | | 1.54 | 1.37 | 0.91 |
+| requests in 3 s | 7,807 | 1,665 | 1,388 | 573 |
+| streams ended by the pause | 389 | 123 | 236 | 0 |
+
+None of the three passed. Seed 203 ended one stream before time 0, in a burst of late frames on the busy host.
+What remains is the epoch's own burst: an update for every node from two frontends, and 200 to 500 handshakes through the emulators.
+It takes the host's idle quarter for about half a second, and a hop then takes up to 0.2 s.
+
+## What was not built
+
+- **A shorter timeout for the site's pings.** It would save 0.15 s. But one stall of 0.3 s on a machine that holds a whole site would then move a quarter of all pairs.
+- **Planning during the probes.** It would save one step, and needs a second engine to discard a wrong plan.
+- **Repairs on existing links.** A channel keeps its gateway in each site, so a new trunk almost always needs a new link.
+- **No notices to the leaves.** Then a child whose parent changes would start a move, which waits for the old path.
+- **A gap instead of the replay.** Replayed frames count as late, about three for each repaired pair. With a quarter of all pairs that exceeds 0.1% of a 100 s run, but viewers lose nothing.

@@ -95,3 +95,15 @@ The repair still saturates the host for a moment. Planning during the probes cou
 
 The C relay takes 1.6% of a core with a tick of 5 ms. The node takes 2.4% with its tick of 25 ms on a busy host, and about 5% with the short one.
 2.5% would allow 150 µs for each poll, of which the C relay needs 96. Only a longer tick on an idle host would reach it, and that would add delay on every hop.
+
+## Edges with many channels
+
+19 edges with 144 pairs each, at 5 frames a second on 5 idle vCPUs, took 6% of a core each, and 10% during five joins a second. The clients took 0.13 core for 1,000 pairs.
+A fifth of an edge's time was its writes to viewers. Two avoidable costs grew with the channels:
+
+| cost | share of the edges' samples | change |
+| --- | ---: | --- |
+| Each feed renewed its stall timer every 1.6 s. | 11.4% | Steady feeds share one timer. |
+| The rate checks computed each declared descriptor again. | 2.1% | The node's plan caches it. |
+
+[site-loss-repair.md](site-loss-repair.md) continues the section on repairs.
