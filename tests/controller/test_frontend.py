@@ -10,6 +10,7 @@ import msgspec
 import numpy as np
 import pytest
 
+from relaytree.controller.frontend import service as frontend_service
 from relaytree.controller.report_table import ReportTable, compute_current_demand
 from relaytree.model.control_messages import (
     REPORT_INTERVAL_S,
@@ -65,7 +66,8 @@ class ScriptedLeader:
                 continue
             for node, is_connected in message.connections.items():
                 (self.connected_nodes[name].add if is_connected else self.connected_nodes[name].discard)(node)
-            for report in filter(self.reports.is_next, message.reports):
+            reports = (msgspec.msgpack.decode(report.data, type=SequencedReport) for report in message.reports)
+            for report in filter(self.reports.is_next, reports):
                 self.reports.add_report(report)
 
     def publish_epoch(self, **changes) -> None:
@@ -249,3 +251,19 @@ async def test_node_whose_reports_exceed_the_budget_sends_only_periodic_ones(lea
     await wait_until(lambda: leader.get_viewer_count() == viewer_count)
     report_count = leader.reports.reports[EDGE].sequence - first_sequence
     assert report_count <= 3 + (time.monotonic() - start_time_s) / REPORT_INTERVAL_S
+
+
+async def test_saturated_frontend_takes_one_urgent_report_between_two_periodic_ones(leader, monkeypatch):
+    monkeypatch.setattr(frontend_service, "_MAX_UTILIZATION", -1)
+    monkeypatch.setattr(frontend_service, "MAX_BROADCAST_NODE_COUNT", 0)
+    node = await leader.start_edge()
+    await asyncio.sleep(2 * REPORT_INTERVAL_S)
+    await wait_until(lambda: EDGE in leader.reports.reports)
+    first_sequence, start_time_s = leader.reports.reports[EDGE].sequence, time.monotonic()
+    for viewer_count in range(1, 31):
+        node.set_viewer_count(0, viewer_count)
+        node.request_report()
+        await asyncio.sleep(0.05)
+    await wait_until(lambda: leader.get_viewer_count() == viewer_count)
+    report_count = leader.reports.reports[EDGE].sequence - first_sequence
+    assert report_count <= 6 + 3 * (time.monotonic() - start_time_s) / REPORT_INTERVAL_S

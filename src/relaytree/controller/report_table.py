@@ -7,7 +7,7 @@ import msgspec
 import numpy as np
 from numpy.typing import NDArray
 
-from relaytree.model.control_messages import SequencedReport
+from relaytree.model.control_messages import ForwardedReport, SequencedReport
 from relaytree.model.plan import Plan, compute_pair_keys
 from relaytree.model.reports import NodeReport
 from relaytree.model.scenario import find_last_rows
@@ -44,6 +44,10 @@ class ReportTable:
             latest is not None and report.start_epoch == latest.start_epoch and report.sequence == latest.sequence + 1
         )
 
+    def is_outdated(self, report: ForwardedReport) -> bool:
+        latest = self.reports.get(report.node)
+        return latest is not None and (report.start_epoch, report.sequence) <= (latest.start_epoch, latest.sequence)
+
     def add_report(self, report: SequencedReport) -> None:
         """Merge `report`, whose value stays the same, into its node's entry."""
         _share_empty_lists(report.state)
@@ -61,6 +65,10 @@ class ReportTable:
     def take_reports(self) -> list[SequencedReport]:
         reports, self.reports = self.reports, {}
         return list(reports.values())
+
+
+def encode_report(report: SequencedReport) -> ForwardedReport:
+    return ForwardedReport(report.state.node, report.start_epoch, report.sequence, msgspec.msgpack.encode(report))
 
 
 def collect_demand(reports: Collection[SequencedReport]) -> DemandRows:

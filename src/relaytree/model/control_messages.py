@@ -119,12 +119,21 @@ class EpochReceipt(NamedTuple):
     time_s: float
 
 
+class ForwardedReport(msgspec.Struct, array_like=True, gc=False):
+    """A frontend encodes a report once for all planners, and a planner decodes only the first of its two copies."""
+
+    node: NodeIndex
+    start_epoch: Counter
+    sequence: Counter
+    data: bytes  # The `SequencedReport` in MessagePack.
+
+
 class FrontendState(_Message):
     """A frontend's changes since its previous message to a planner, and its heartbeat."""
 
     epoch: Counter  # The latest epoch that the frontend holds; 0 if none.
     connections: dict[NodeIndex, bool] = {}  # True: the node connected. False: its connection closed.
-    reports: list[SequencedReport] = []
+    reports: list[ForwardedReport] = []
     probe_results: list[ProbeResult] = []
     silent_nodes: list[NodeIndex] = []  # A few of each large site from which no message arrives any more.
     confirmation_requests: dict[str, Counter] = {}  # As in `ConfirmationBatch`.

@@ -7,7 +7,6 @@ from typing import Protocol
 import structlog
 
 from relaytree.controller.clock import StallAwareClock
-from relaytree.controller.report_table import count_report_entries
 from relaytree.controller.timing import (
     CUT_OFF_TIMEOUT_S,
     FOLLOWER_FALLBACK_TIMEOUT_S,
@@ -19,18 +18,17 @@ from relaytree.model.control_messages import (
     PLANNER_HEARTBEAT_INTERVAL_S,
     ConfirmationBatch,
     EntryChunk,
+    ForwardedReport,
     FrontendState,
     PlannerHeartbeat,
     PlannerMessage,
     ProbeBatch,
-    SequencedReport,
     StartGrant,
 )
 from relaytree.model.plan_delta import MAX_DECOMPRESSED_SIZE_BYTES, PlanDelta, PlanDeltaError, decode_delta
 from relaytree.runtime.messages import MessageConnection, MessageError
 
 MAX_BATCH_SIZE_BYTES = 256 << 10
-_REPORT_OVERHEAD_BYTES = 128
 _MIN_THREAD_DECODE_BYTES = 1 << 20
 
 _logger = structlog.get_logger()
@@ -154,14 +152,14 @@ class PlannerLink:
             self._listener.handle_delta(delta, chunk)
 
 
-def _split_reports(reports: list[SequencedReport]) -> list[list[SequencedReport]]:
+def _split_reports(reports: list[ForwardedReport]) -> list[list[ForwardedReport]]:
     """Return at least one batch, each of about `MAX_BATCH_SIZE_BYTES` at most."""
-    batches: list[list[SequencedReport]] = [[]]
+    batches: list[list[ForwardedReport]] = [[]]
     size_bytes = 0
     for report in reports:
         if size_bytes > MAX_BATCH_SIZE_BYTES:
             batches.append([])
             size_bytes = 0
         batches[-1].append(report)
-        size_bytes += _REPORT_OVERHEAD_BYTES + len(report.viewer_counts) + 3 * count_report_entries(report.state)
+        size_bytes += len(report.data)
     return batches

@@ -15,12 +15,20 @@ from relaytree.controller.clock import StallAwareClock
 from relaytree.controller.frontend.distributor import Distributor, NodeSession
 from relaytree.controller.frontend.planner_link import PlannerLink
 from relaytree.controller.frontend.silent_sites import SilentSiteDetector, list_child_nodes
-from relaytree.controller.report_table import ReportTable, count_report_entries, find_report_error, restrict_report
+from relaytree.controller.report_table import (
+    ReportTable,
+    count_report_entries,
+    encode_report,
+    find_report_error,
+    restrict_report,
+)
 from relaytree.controller.timing import BATCH_DELAY_S, DISCONNECTION_TIMEOUT_S, PING_TIMEOUT_S, TICK_INTERVAL_S
 from relaytree.model.confirmation_messages import Confirmation, ConfirmationRequest
 from relaytree.model.control_messages import (
+    MAX_BROADCAST_NODE_COUNT,
     MAX_RECEIPT_COUNT,
     NODE_SILENCE_TIMEOUT_S,
+    REPORT_INTERVAL_S,
     Acknowledgement,
     ConfirmationBatch,
     DelayReport,
@@ -43,7 +51,6 @@ from relaytree.model.credentials import Credential, SignedCredentials, has_later
 from relaytree.model.delay_histogram import add_histograms
 from relaytree.model.lost_epochs import EpochSkip
 from relaytree.model.plan_delta import PlanDelta, PlanDeltaError
-from relaytree.model.reports import NodeReport
 from relaytree.model.token_bucket import TokenBucket
 from relaytree.runtime.config import Endpoint
 from relaytree.runtime.confirmations import EpochConfirmations
@@ -54,6 +61,8 @@ _OWN_REQUESTER_NAME = ""  # In a `ConfirmationBatch`. No node has this name.
 
 # Reports with more entries than the first value share a budget, whose burst holds the reports after a site's loss.
 _MAX_SMALL_REPORT_ENTRY_COUNT, _MAX_REPORT_ENTRY_COUNT, _REPORT_ENTRIES_PER_S = 32, 100_000, 50_000
+# Above this share of a core, a frontend with many nodes takes only one urgent report between two periodic ones.
+_MAX_UTILIZATION = 0.85
 
 _logger = structlog.get_logger()
 
@@ -72,7 +81,7 @@ class Frontend:
         self.distributor = Distributor()
         self.confirmations = EpochConfirmations(self.get_epoch)
         self.confirmations.send_request = partial(self._request_confirmation, _OWN_REQUESTER_NAME)
-        self.has_leader = self._is_cut_off = False
+        self.has_leader = self._is_cut_off = self._is_saturated = False
         self._set_acknowledgement(Acknowledgement(has_leader=False))
         self._report_budget = TokenBucket(0.0, _MAX_REPORT_ENTRY_COUNT)
         self._report_budget.rate = _REPORT_ENTRIES_PER_S
@@ -97,6 +106,7 @@ class Frontend:
         async with asyncio.TaskGroup() as tasks:
             tasks.create_task(self.distributor.run())
             tasks.create_task(self._close_silent_sessions())
+            tasks.create_task(self._measure_utilization())
             for link in self.links:
                 tasks.create_task(link.run())
             while True:
@@ -187,7 +197,7 @@ class Frontend:
                 session.periodic_time_s = self._now_s
             if isinstance(message, SequencedReport):
                 self._handle_report(session, message)
-            is_throttled = isinstance(message, SequencedReport) and not self._charge_report(session, message.state)
+            is_throttled = isinstance(message, SequencedReport) and not self._charge_report(session, message)
             self.distributor.answer_request(session, self._encoded_acknowledgements[is_throttled])
         elif isinstance(message, ProbeResult):
             self._handle_probe_result(session, message)
@@ -211,8 +221,9 @@ class Frontend:
         self.received_report_count += 1
         self._reports.add_report(report)
         session.epoch = max(session.epoch, state.epoch)
+        forwarded_report = encode_report(report)
         for link in self.links:
-            link.pending.reports.append(report)
+            link.pending.reports.append(forwarded_report)
         if state.blocked_channels:
             self.distributor.blocked_channels[node] = state.blocked_channels
         else:
@@ -227,10 +238,13 @@ class Frontend:
         if session.connection.peer.role == "origin" or state.quiet_sources:  # A failover or a verdict may wait for it.
             self._schedule_flush()
 
-    def _charge_report(self, session: NodeSession, state: NodeReport) -> bool:
+    def _charge_report(self, session: NodeSession, report: SequencedReport) -> bool:
         """Return whether the budget allows the node further urgent reports."""
-        entry_count = count_report_entries(state)
-        if entry_count <= _MAX_SMALL_REPORT_ENTRY_COUNT or session.connection.peer.role == "origin":
+        if session.connection.peer.role == "origin":
+            return True
+        if self._is_saturated and not report.is_periodic:
+            return False
+        if (entry_count := count_report_entries(report.state)) <= _MAX_SMALL_REPORT_ENTRY_COUNT:
             return True
         is_allowed = self._report_budget.refill_tokens(self._now_s) >= entry_count
         self._report_budget.tokens -= entry_count * is_allowed
@@ -240,6 +254,13 @@ class Frontend:
         """Encode it without and with `is_throttled`."""
         throttled = msgspec.structs.replace(acknowledgement, is_throttled=True)
         self._encoded_acknowledgements = encode_message(acknowledgement), encode_message(throttled)
+
+    async def _measure_utilization(self) -> None:
+        while True:
+            start_time_s, start_cpu_time_s = time.monotonic(), time.thread_time()
+            await asyncio.sleep(REPORT_INTERVAL_S)
+            utilization = (time.thread_time() - start_cpu_time_s) / (time.monotonic() - start_time_s)
+            self._is_saturated = utilization > _MAX_UTILIZATION and len(self._sessions) > MAX_BROADCAST_NODE_COUNT
 
     async def _close_silent_sessions(self) -> None:
         while True:
@@ -257,7 +278,7 @@ class Frontend:
         assert link.connection is not None
         link.pending.connections = dict.fromkeys(self.distributor.sessions, True)
         link.pending.credentials = self._get_latest_credentials()
-        link.pending.reports = list(self._reports.reports.values())
+        link.pending.reports = list(map(encode_report, self._reports.reports.values()))
         link.pending.receipts = list(self._receipts)
         link.pending.held_epochs = list({session.held_epoch for session in self._sessions.values()})
         if (builder := self.distributor.builder) is not None:

@@ -6,9 +6,12 @@ Every replica receives all reports and connection changes, so a new leader has n
 import asyncio
 import math
 import random
+import time
 from collections import deque
 from collections.abc import Callable, Collection
+from itertools import filterfalse
 
+import msgspec
 import structlog
 
 from relaytree.consensus.log import Entry
@@ -41,7 +44,11 @@ from relaytree.runtime.messages import MessageConnection
 
 RECOVERING_MESSAGE = "the replica has not caught up with a majority since its start"
 
+# Of the event loop's time, for the detector's runs between ticks. Each run visits every suspicion and probe round.
+_MAX_DETECTOR_SHARE = 0.1
+
 _logger = structlog.get_logger()
+_report_decoder = msgspec.msgpack.Decoder(SequencedReport)
 
 
 class PlannerReplica:
@@ -64,6 +71,7 @@ class PlannerReplica:
         self.receipts: dict[str, deque[EpochReceipt]] = {}  # By frontend, from its latest connection.
         self.delay_frame_counts: list[int] = []  # A delay_histogram of all edges, since the start of this process.
         self.received_report_count = 0
+        self._detector_resume_time_s = 0.0
         self.handle_frontend_epoch: Callable[[int, str], None] = lambda _epoch, _epoch_hash: None
         self.epoch_loss: EpochLoss | None = None  # The latest that is known.
         self._initial_topology = initial_topology
@@ -190,7 +198,8 @@ class PlannerReplica:
         if state.credentials:
             self.planning.add_credentials(state.credentials)
         self.router.handle_frontend_state(name, state, self._clock.get_time_s())
-        for report in state.reports:
+        for forwarded_report in filterfalse(self.planning.reports.is_outdated, state.reports):
+            report = _report_decoder.decode(forwarded_report.data)
             previous = self.planning.reports.reports.get(report.state.node)
             if self.planning.add_report(report):
                 self.received_report_count += 1
@@ -206,16 +215,19 @@ class PlannerReplica:
             self.delay_frame_counts = add_histograms(self.delay_frame_counts, state.delay_frame_counts)
         if state.silent_nodes:
             self._detector.record_silent_nodes(state.silent_nodes, self._clock.get_time_s())
-        if state.reports or state.probe_results or state.connections or state.silent_nodes:
+        has_input = state.reports or state.probe_results or state.connections or state.silent_nodes
+        if has_input and time.monotonic() >= self._detector_resume_time_s:  # Otherwise the next tick handles it.
             self._advance_detector()
 
     def _advance_detector(self) -> None:
         now_s, detector, plan = self._clock.get_time_s(), self._detector, self.saved.plan
+        start_time_s = time.monotonic()
         if self.planning.is_leader:
             detector.advance_probes(now_s)
             self._publish_verdicts(now_s)
         elif plan is not None:
             detector.advance_as_follower(plan.lost_nodes, plan.lost_trunks, self.get_leader_silence_s(), now_s)
+        self._detector_resume_time_s = start_time_s + (time.monotonic() - start_time_s) / _MAX_DETECTOR_SHARE
         for name, probes in self.router.take_unsent_probes().items():
             self.frontends[name].connection.send(ProbeBatch(probes))
 
