@@ -186,6 +186,24 @@ def test_backup_whose_publisher_starts_after_the_cut_takes_over():
     assert driver.get_origins() == [BACKUP] * 4 and not len(driver.plan.refusals)
 
 
+@pytest.mark.parametrize(
+    ("stalled_origin_rows", "expected_origin"),
+    [([(ORIGIN, BACKUP)], BACKUP), ([(ORIGIN, BACKUP), (BACKUP,)], BACKUP), ([(BACKUP,)], ORIGIN)],
+    ids=["during a shared stall", "just after a shared stall", "stall of the backup alone"],
+)
+def test_lost_origin_fails_over_to_a_stalled_backup_only_if_the_stall_is_shared(stalled_origin_rows, expected_origin):
+    driver = OriginDriver(create_network())
+    for stalled_origins in stalled_origin_rows:
+        for node in (BACKUP, ORIGIN):
+            field = "stalled_channels" if node in stalled_origins else "published_channels"
+            driver.engine.handle_report(NodeReport(node, 1, driver.plan.epoch, **{field: tuple(CHANNELS)}))
+        driver.run_for(0.5)
+        assert driver.get_origins() == [ORIGIN] * 4
+    driver.engine.set_lost(frozenset([ORIGIN]), frozenset())
+    driver.run_for(0.5)
+    assert driver.get_origins() == [expected_origin] * 4
+
+
 def test_silent_origin_stays_active_while_its_backup_is_cut_off():
     driver = OriginDriver(create_network())
     driver.cut_trunks((BACKUP_SITE, EAST))

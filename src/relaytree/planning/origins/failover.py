@@ -120,6 +120,7 @@ class OriginFailover:
         self._reports: dict[int, NodeReport] = {}  # By origin.
         self._published_channels: dict[int, frozenset[int]] = {}
         self._stalled_channels: dict[int, frozenset[int]] = {}
+        self._shared_stalls = frozenset[int]()  # Two origins have reported these as stalled, and one still does.
         self._limited_channels: set[int] = set()  # See `OriginState.is_limited`.
         self._tried_counts: dict[int, int] = {}  # By channel: its unserved pairs when the successor was last tried.
         self._is_retry_due = True
@@ -229,6 +230,10 @@ class OriginFailover:
         self._reports[report.node] = report
         channels = frozenset(report.published_channels), frozenset(report.stalled_channels)
         self._published_channels[report.node], self._stalled_channels[report.node] = channels
+        other_stalls = frozenset[int]().union(
+            *(row for node, row in self._stalled_channels.items() if node != report.node)
+        )
+        self._shared_stalls = (self._shared_stalls | (channels[1] & other_stalls)) & (channels[1] | other_stalls)
         if report.is_epoch_lost and self._is_publishing(plan, report.node):  # A lost epoch may have undrained it.
             self.closed_origins -= {report.node}
         is_stop_changed = report.is_draining != (old_report is not None and old_report.is_draining)
@@ -342,6 +347,9 @@ class OriginFailover:
         is_interrupted = current.node in inputs.lost_nodes or fields.get("is_failing")
         if node != current.node and node in self._unresponsive_origins and not is_interrupted:
             has_publisher = None
+        # After a stall of the encoders' common source, a standby offers its publisher too late for a repair.
+        if node != current.node and current.node in inputs.lost_nodes and may_resume and index in self._shared_stalls:
+            has_publisher = True
         if node in self.closed_origins:
             has_publisher = may_resume = False
         is_limited = index in self._limited_channels or index in self._find_separated_renditions(inputs)
@@ -395,7 +403,7 @@ class OriginFailover:
             if not (node in inputs.lost_nodes or node in inputs.drained_nodes or topology.nodes[node].is_removed)
             and _is_report_current(report, inputs.plan)
         }
-        published_channels = frozenset[int]().union(*self._published_channels.values())
+        published_channels = self._shared_stalls.union(*self._published_channels.values())
         limited_channels = self._limited_channels.union(self._find_separated_renditions(inputs))
         for index, channel in enumerate(topology.channels):
             node = channel.origin
