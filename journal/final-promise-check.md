@@ -101,10 +101,14 @@ which gave two false violations in seed 4202: that origin had its epoch 0.41 s a
 
 ## Changed tests
 
-The same model reviewed every fault test and checker rule that was changed or deleted after f978af0f.
+The same model reviewed every fault test and checker rule that was changed or deleted from f978af0f to 8150b213.
 
 | change | verdict |
 | --- | --- |
 | The deadline of an HLS session's second edge became an expected failure. | Less strict, because no passing test had a bound. The defect was then fixed, and both bounds of 1 s are back. |
 | The two CPU tests of an edge moved to virtual time. | As strict, and they now cover compiled writes. Writes of 5 ms make no frame late, so that case now requires that no stream ends. |
 | The alert rules' test; the resume across a failover | Stricter. |
+| The checker's `numbering` accepts a shift of the numbers without a new incarnation. | As strict. It requires rising numbers, and a grant by the other origin between the two ranges. |
+| The checker's `viewer_failover` extends its 2 s by a publisher's stall. | Slightly less strict than necessary: the whole stall counts, even if it ends long before the deadline. The guarantees now say so. |
+| The HLS waits after a change of origin; the repairs after a planner outage; the expected failures of WN1 and VT2 | Stricter, with the same workloads. |
+| The tests of the poller, silent sites, frontends and stream groups follow changed internals. | As strict: their limits are unchanged. |
