@@ -42,3 +42,7 @@ Atlanta is paused from 72 to 80 s, and each planner for 2 s from 92 s. No delay 
 
 32 machines with 8 vCPUs were too few. They saturated at about 35,000 pairs, with 0.12 core per edge and 13% steal, and the leader's machine lost 40% of its time.
 That leaves the question open, so the next run has 72 machines for the nodes, and the three with the least steal for the planners.
+
+With 72 machines, the ends gathered around one machine that held all of Chicago's relays, because the script assigns nodes in order. Two questions remain:
+do they vanish if each relay has another machine, and what limits a run with all pairs? The nodes took 130 cores, the kernel and tunnels 85 and the clients 17.
+Five times the pairs should take about 650, so that run gets 144 machines.
