@@ -14,6 +14,8 @@ OPEN_ISSUES = {
     "variable-stream-on-thin-trunks": ("VT1", {Kind.INTERRUPTION, Kind.FEASIBLE_REFUSAL}),
     "relay-stop-beside-site-loss": ("VT3", {Kind.DELAY, Kind.KEYFRAME_DELAY, Kind.INTERRUPTION}),
     "origin-failover-beside-relay-faults": ("VT4", {Kind.INTERRUPTION, Kind.FEASIBLE_REFUSAL, Kind.SLOW_HEAL}),
+    "cut-after-shared-stall": ("VT6", {Kind.GAP, Kind.INTERRUPTION, Kind.FEASIBLE_REFUSAL}),
+    "first-keyframe-during-slow-start": ("VT7", {Kind.DELAY, Kind.KEYFRAME_DELAY}),
 }
 
 
