@@ -52,6 +52,10 @@ None of the three passed. Seed 203 ended one stream before time 0, in a burst of
 What remains is the epoch's own burst: an update for every node from two frontends, and 200 to 500 handshakes through the emulators.
 It takes the host's idle quarter for about half a second, and a hop then takes up to 0.2 s.
 
+[On 72 machines](whole-network-on-many-machines.md), with 100,000 pairs, the verdict came 0.56 s after the pause, and the median node had the epoch after 0.92 s.
+About 26,000 pairs were below the site. 1,795 streams ended, evenly over the machines, and 16,000 got a gap, because a replay is not started
+in the last 0.5 s of its deadline. Six machines lost over a quarter of their time to other tenants. That run had no trace, so the cause of the slowest repairs is unknown.
+
 ## What was not built
 
 - **A shorter timeout for the site's pings.** It would save 0.15 s. But one stall of 0.3 s on a machine that holds a whole site would then move a quarter of all pairs.

@@ -107,3 +107,15 @@ A fifth of an edge's time was its writes to viewers. Two avoidable costs grew wi
 | The rate checks computed each declared descriptor again. | 2.1% | The node's plan caches it. |
 
 [site-loss-repair.md](site-loss-repair.md) continues the section on repairs.
+
+## The control plane in a storm
+
+With 100,000 pairs on 32 saturated machines, each planner and frontend filled a core, and the leader saved under one epoch a second.
+The shares are from that run's profile. The changes were not timed alone.
+
+| cost | share | change |
+| --- | ---: | --- |
+| The failure detector ran after every batch of a frontend. | 30% of the leader | Between ticks it takes at most a tenth of the time. |
+| A planner decoded and freed both copies of each report. | 29% of the leader | It skips the second by its sequence number. |
+| A frontend encoded each report for each planner. | 19% of a frontend | It encodes it once. |
+| Every edge sent up to eight reports a second. | | A frontend above 85% of its core takes two. |

@@ -3,6 +3,7 @@
 import asyncio
 
 import numpy as np
+import pytest
 from msgspec.structs import replace
 
 from relaytree.model.scenario import DEMAND_DTYPE, Scenario
@@ -55,7 +56,10 @@ def test_only_the_children_of_a_paused_site_change_their_parents(tmp_path):
     assert sorted(repairs) == [(channel, site) for channel in range(CHANNEL_COUNT) for site in (2, 3)]
 
 
-def test_streams_behind_a_paused_site_survive_on_a_slow_host(tmp_path):
+@pytest.mark.parametrize(
+    "jitter_ms", [60, pytest.param(110, marks=pytest.mark.xfail(reason="WN1", strict=True, raises=AssertionError))]
+)
+def test_streams_behind_a_paused_site_survive_on_a_slow_host(tmp_path, jitter_ms):
     """The jitter stands for the ticks and the waits of nodes that share a host."""
-    report, _ = simulate_site_loss(tmp_path, load=LoadSettings(warm_up_s=3), cpu_time_scale=24, jitter_ms=60)
+    report, _ = simulate_site_loss(tmp_path, load=LoadSettings(warm_up_s=3), cpu_time_scale=24, jitter_ms=jitter_ms)
     assert not report.violations
