@@ -29,6 +29,7 @@ only a new primary parent. `node/core/subscriptions/site_losses.py` has the cond
 | After the notice, a sparse link is suspected after 0.25 s. | The median suspicion came 0.24 to 0.32 s after the pause, instead of 0.47. The verdict needs two. |
 | Only periodic messages can be overdue. | A node with joins reports up to eight times a second, so its last message was overdue only after about 1 s. Found by reading; the unit test has that case. |
 | Below ten frames a second, a stream ends 1.9 s after the located failure. | The first ends came 1.72 to 1.76 s after the pause, instead of 1.40. The promise counts from the fault, and the former rule counted from the last frame's send time. |
+| The new primary parent has 0.5 s more to answer. | A source gets up to 94 new links at once. In the unit test, its pause of 0.5 s no longer starts the local repairs. Not measured at scale. |
 | In a local cluster of over 500 nodes, the planners and frontends get more CPU weight. | Not measured alone. With the first row, the step took 97 to 202 ms. |
 
 The wait costs the few pairs that a local repair would have served up to half a second. A link with 30 frames a second is often suspected before the notice, and a site with

@@ -56,6 +56,18 @@ def test_only_the_new_primary_parent_is_asked(fps):
 
 
 @pytest.mark.parametrize("fps", [5, 30])
+def test_slow_answer_of_the_new_primary_parent_starts_no_other_repair(fps):
+    overlay, sink = start_with_notice(fps)
+    overlay.network.isolate_node(SILENT_NODE, 10)
+    overlay.network.run_for(0.6)
+    overlay.network.pause_process(NEW_PARENT, 0.5)
+    set_route(overlay, ROUTE | {RELAY: (NEW_PARENT, STANDBY)})
+    overlay.network.run_for(RECOVERY_BOUND_S)
+    assert_live(overlay, sink)
+    assert (count_repairs(overlay), overlay.get_parents(RELAY)) == ([1, 0], [NEW_PARENT])
+
+
+@pytest.mark.parametrize("fps", [5, 30])
 def test_backup_parent_saves_the_stream_if_no_epoch_follows(fps):
     overlay, sink = start_with_notice(fps)
     overlay.network.isolate_node(SILENT_NODE, 10)

@@ -733,6 +733,8 @@ class UpstreamManager:
             link = None if route.candidate else select_parent(node, channel, demand._replace(requires_backup=False))
             if link is not None:
                 self._open_upstream(channel, link, demand, now_s)
+                # The source may have a hundred such new links, and no other parent has a reservation.
+                link.answer_time_s = max(link.answer_time_s, now_s + timing.OVERLAP_DURATION_S)
             return PathState.AWAITING_PLAN
         is_repaired_above = _is_repaired_above(channel, demand)
         if route.candidate is None and not is_repaired_above:
