@@ -22,7 +22,7 @@ from relaytree.testbed.builtin_scenarios import load_scenario
 
 NODE_PROCESS_COUNT = 2
 HTTP_PATHS = (
-    *("/v1/status", "/v1/cluster", "/v1/events", "/v1/bill", "/metrics"),
+    *("/v1/status", "/v1/cluster", "/v1/timeline", "/v1/inputs", "/v1/events", "/v1/bill", "/metrics"),
     *("/dashboard", "/dashboard/panels"),
 )
 
@@ -32,7 +32,7 @@ def list_commands(scenario: Scenario, directory: Path) -> list[str]:
     _, channel, edge, _ = demand[0].tolist()
     idle_channel = np.setdiff1d(np.arange(len(channels)), demand["channel"][demand["edge"] == edge])[-1]
     return [
-        "status",
+        *("status", "timeline", "channels"),
         f"explain {channels[channel].name} {nodes[edge].name}",
         f"explain {channels[idle_channel].name} {nodes[edge].name}",
         f"drain node:{nodes[edge].name}",
@@ -45,6 +45,12 @@ def list_commands(scenario: Scenario, directory: Path) -> list[str]:
         f"backup {directory}/backup",
         f"bill --backup {directory}/backup",
     ]
+
+
+def add_channel(path: Path) -> None:
+    """Append a copy of the last row of `path`, with another name."""
+    rows = path.read_text().splitlines()
+    path.write_text("\n".join([*rows, "new," + rows[-1].partition(",")[2], ""]))
 
 
 def print_duration(name: str, function: Callable[[], object]) -> None:
@@ -74,10 +80,7 @@ def run_benchmark(scenario_name: str, host: str = "127.78.0.1") -> None:
             print_duration(f"GET {path}", partial(control_plane.fetch_text, leader, path))
         for command in list_commands(scenario, directory):
             if command.startswith("apply"):
-                with (directory / "export/channels.csv").open("a") as file:
-                    file.write(
-                        f"new,{scenario.topology.nodes[scenario.topology.channels[0].origin].name},900,25,2,6,\n"
-                    )
+                add_channel(directory / "export/channels.csv")
             arguments = [sys.executable, "-m", "relaytree", *command.split(), "--config-directory", name]
             run_command = partial(subprocess.run, arguments, stdout=subprocess.DEVNULL, check=True)
             print_duration(command.replace(f"{directory}/", ""), run_command)
