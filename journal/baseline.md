@@ -168,3 +168,49 @@ The same method after the direct viewer write, the cheaper join headroom and the
 No run collapsed. The CPU time per VBR frame is back within the earlier range, but that per periodic frame is not, so the viewer worker was not
 its main cause. Periodic links have little spare rate, and a node that waits for tokens uses the short tick; that is the next thing to measure.
 `SCHED_BATCH` for the load workers halved the nodes' time slices on a small cluster, but did not lower their CPU time.
+
+## The baseline, 5a5796e and version 0.2.0
+
+`python -m benchmarks.full_load local RELAYTREE --seed 9146 --duration 20 --channel-stride 3 --video vbr` and `relaytree plan curlew --seed 9146`, in three
+alternating rounds on 32 vCPUs that ran nothing else. The seed was new. A third of the channels, 1,263 pairs and 40,100 frames a second, kept the host under
+half full. The lower bound is that of time 0, 97.37. Periodic video was not compared.
+
+| | `aaf0b90` | `5a5796e` | `e241d2a8` |
+| --- | --- | --- | --- |
+| node CPU per delivered frame, µs | 176, 167, 176 | 270, 256, 250 | 240, 243, 230 |
+| p99 delay of all frames, ms | 182, 149, 202 | 128, 121, 118 | 118, 135, 114 |
+| frames above 400 ms before the crash; after it | 46, 1, 56; 0, 0, 0 | 0, 0, 0; 2, 0, 0 | 0, 0, 0; 0, 0, 0 |
+| median first frame before the crash, ms | 147, 101, 120 | 141, 139, 148 | 127, 137, 137 |
+| slowest first frame before the crash, ms | 217, 199, 221 | 190, 184, 220 | **297, 911, 634** |
+| the same after the crash | 267, 302, 373 | 206, 241, 224 | **980, 1,355, 832** |
+| longest stall before the crash, ms | 426, 355, 515 | 155, 135, 187 | 160, 169, 169 |
+| the same after the crash | 251, 163, 134 | 253, 186, 210 | 187, 315, 247 |
+| bill / lower bound before the crash | 12.8, 13.0, 12.8 | 9.8, 9.9, 10.1 | 8.5, 9.4, 9.2 |
+| the same after the crash | 14.2, 13.8, 14.1 | 9.1, 9.2, 9.1 | 7.6, 7.6, 7.5 |
+| first plan of curlew, periodic: bill / lower bound | 1.174 | 1.397 | 1.339 |
+| its planning time, s | 2.44, 2.35, 2.37 | 1.58, 1.51, 1.55 | 1.29, 1.71, 1.41 |
+| CPU time that the host withheld, s | 70, 9, 14 for both | | 2, 98, 1 |
+
+Against `5a5796e`, the CPU time per frame and the bill before the crash are each about 7% lower, and the delay is the same. The CPU time is still 37% above
+the baseline's. It is mostly the cost of waking up, so a third of the channels cost more per frame than in the tables above. The bills are high because
+links have few channels, and the streams and the whole audience are under 40 s old.
+
+**The slowest first frame is a regression** in all three runs, two of them on a quiet host. The median did not move, and no join was refused. The smaller
+join headroom is a possible cause; I did not trace a slow join.
+
+## Forwarding at `bde68d65`
+
+[The manual](../docs/performance.md#one-edge) has the three rounds. The host withheld 90, 35 and 41 s during `fan-out`, `edge`, `gateway` and the HLS viewers, and 21, 25 and 4 s
+during the other profiles and the HTTPS viewers. The first three of the manual's four HTTPS runs are from an earlier commit of this version.
+
+| relaytree's output per CPU second, over | target | rounds |
+| --- | --- | --- |
+| nginx, `fan-out` | 4 | 3.0, 3.9, 3.4 |
+| nginx, `edge` | 2.5 | 1.2, 2.7, 2.1 |
+| nginx, `gateway` | 2.5 | 2.1, 2.8, 2.5 |
+| nginx, `viewers` | 1.3 | 1.2, 1.4, 1.3 |
+| nats-server, `gateway` with TLS | 1.5 | 1.4, 2.0, 1.6 |
+| nats-server, HTTPS viewers | 2.5 | 1.6, 0.8, 2.4 |
+| nginx, HLS parts | | 0.67, 0.64, 0.50 |
+
+The node was saturated in the first round of `edge` and the first two of the HTTPS viewers, and lost far more than its peers did. I did not separate the host's share in that from the node's.

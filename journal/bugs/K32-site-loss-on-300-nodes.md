@@ -28,7 +28,7 @@ The high bill was not traced at this size. Two parts of it repeat on 24 edges wi
 ## After the fixes of DE1 to DE3 and DK1
 
 The same command saturated the host in the first two runs of both 679ea37 and 6590ed0. In the third, they had 0 and 6 late frames.
-[The manual](../../docs/performance.md#cost-of-the-fixes) has that run's bills. Runs of 0a7e309 with faults, one each, the first three beside other tests:
+Its mean bills were 393 and 531. Runs of 0a7e309 with faults, one each, the first three beside other tests:
 
 | run | steal | result |
 | --- | ---: | --- |
