@@ -129,6 +129,7 @@ at that time, so a later entry can replace its mechanism or its figures. The [ma
 - [Independent check of the promises](independent-check.md)
 - [The final check of the promises](final-promise-check.md)
 - [The whole system on virtual time](virtual-time.md)
+- [The causes of failed seeds](failed-seeds.md)
 - [The simulator](simulator.md)
 - [The local cluster: supervisor, link emulator and CPU sharing](local-cluster.md)
 - [The test bed with 1,216 nodes](testbed-at-scale.md)
