@@ -195,8 +195,9 @@ Against `5a5796e`, the CPU time per frame and the bill before the crash are each
 the baseline's. It is mostly the cost of waking up, so a third of the channels cost more per frame than in the tables above. The bills are high because
 links have few channels, and the streams and the whole audience are under 40 s old.
 
-**The slowest first frame is a regression** in all three runs, two of them on a quiet host. The median did not move, and no join was refused. The smaller
-join headroom is a possible cause; I did not trace a slow join.
+**The slowest first frame is a regression** in all three runs, two of them on a quiet host. The median did not move, and no join was refused.
+The same scenario on virtual time, for 25 s without faults, has the effect too: 34 of 39 joins took under 0.07 s, and five took 0.42 to 0.46 s. In the three that I read,
+the first parent closed the request at once, and a second one granted it within 16 ms. So the wait comes after the grant. I did not find its cause, nor run `5a5796e` that way.
 
 ## Forwarding at `bde68d65`
 
@@ -214,3 +215,9 @@ during the other profiles and the HTTPS viewers. The first three of the manual's
 | nginx, HLS parts | | 0.67, 0.64, 0.50 |
 
 The node was saturated in the first round of `edge` and the first two of the HTTPS viewers, and lost far more than its peers did. I did not separate the host's share in that from the node's.
+
+## Operator commands
+
+[The manual](../docs/performance.md#operator-commands) has the times. The worst surprise is `apply` of one channel, with 9 to 13 s on curlew. Its preview starts new
+planner processes and computes full plans. `explain` of a pair without viewers spends 1.2 s even on curlew-24, probably on such a start. A process that stays would save that part, but hold
+a second planner's memory on every leader; it was not built.
