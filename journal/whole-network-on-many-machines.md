@@ -46,3 +46,26 @@ That leaves the question open, so the next run has 72 machines for the nodes, an
 With 72 machines, the ends gathered around one machine that held all of Chicago's relays, because the script assigns nodes in order. Two questions remain:
 do they vanish if each relay has another machine, and what limits a run with all pairs? The nodes took 130 cores, the kernel and tunnels 85 and the clients 17.
 Five times the pairs should take about 650, so that run gets 144 machines.
+
+### Results
+
+| run | commit | seed | machines; placement | steal | machines above 50% steal | live | ends | refusals | gaps |
+| --- | --- | --- | --- | --- | --- | ---: | ---: | ---: | ---: |
+| A | ff639169 with the change of fb37a85e | 71 | 32; in order | 7 to 15% | 1 | 36.1% | 159,707 | 2,525,049 | 65,586 |
+| B | b2f9e337 | 71 | 72, the best of 76; in order | 6 to 7% | 1 | 99.72% | 2,335 | 90 | 16,458 |
+| C | d01f4cb0 | 72 | 72; round robin | 8 to 19% | a planner's had 49% | 75.0% | 365,317 | 537,068 | 169,795 |
+| D | d01f4cb0 | 72 | the best 66 of C's; in order | 10 to 15% | 2 or 3 | 92.7% | 125,049 | 95,899 | 68,847 |
+
+5a5796e had 15.75% live and 193,180 ends on other machines of A's size. All runs sampled the stacks of the planners, the frontends and an eighth of the nodes.
+
+- **B by phase.** The cold start had 3 refusals and 7 ends. The minute of the kick-off had 16 ends, the gateway's crash 480, the site's pause 1,795, and the
+  remaining 40 s with the planners' pauses 37. In the steady state, frontends took 0.22 to 0.47 core and planners 0.2 to 0.4; during 3,300 joins a second and the faults, about 0.9.
+- **Spreading the relays was a wrong guess,** or at least not a remedy. With round robin, each starved machine has relays of many sites, and more traffic crosses the tunnels.
+- **D was to separate the placement from the commits, and does not settle it.** It had twice B's steal. Its first storm began without a fault, when the leader declared
+  dozens of nodes lost for under a second each. The commits between B and D, mainly 8150b213, cut the planners' CPU time in the cold start from 0.6-0.9 to 0.4-0.5 core.
+  I attribute the difference to the machines, but no run had both commits on the same ones.
+- **The product amplifies a starved machine.** In A, 82% of the sheds blamed a link or an ingress. Steal does not appear as run-queue wait, so a node takes it for
+  missing bandwidth. Edges then avoid thousands of links, and their CPU time rises from 130 to over 300 cores. That is known issue MM1.
+- **The run with all pairs was not made.** A fifth of them did not pass, and 144 machines would have included more starved ones.
+
+All runs of this page took 259 core-hours.
