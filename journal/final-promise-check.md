@@ -94,10 +94,10 @@ which gave two false violations in seed 4202: that origin had its epoch 0.41 s a
 | check | result |
 | --- | --- |
 | `tests/released`: configuration, epoch logs, backups and run histories of 37c27de, 679ea37 and 5a5796e | They open whole. |
-| A running 5a5796e cluster of 2 origins and 4 edges is stopped, origins first, and started with this release, already compiled | Viewers that resume have no frame for 4.9 to 5.6 s, and get one `origin_restart` gap. Revoked, overlapping and signed tokens, drains, an event and the bill are kept. |
+| A running 5a5796e cluster of 2 origins and 4 edges is stopped, origins first, and started with this release, already compiled | Viewers that resume have no frame for 4.9 to 6.1 s (two runs), and get one `origin_restart` gap. Revoked, overlapping and signed tokens, drains, an event and the bill are kept. |
 | The backup of that cluster is restored by this release | The same state returns, and `status` names the lost epochs. |
 | Programs of 5a5796e | Its Python client follows a steered channel. All 404 metric names and JSON fields that the old cluster showed, and all its command-line options, still exist. |
-| `relaytree demo` from a wheel on 4 cores; from a `git+file://` URL on 2 cores | Passed at 4b068254, in 58 and 61 s after compilation. |
+| `relaytree demo` from a wheel on 4 cores; from a `git+file://` URL on 2 cores | Passed at 4b068254 and at e2df80ca, in 57 to 63 s after compilation. |
 
 ## Changed tests
 
