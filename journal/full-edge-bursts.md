@@ -92,7 +92,9 @@ That time counts as the poll's, so `adjust_poll_size` reads less, which does not
 | before | 3,700 | 1,006; 996 | 33; 2.67 |
 | the new sizing | 0 | 180; 169 | 1,524; 2.66 |
 | the same | 0 | 154; 138 | 1,642; 2.36 |
+| with reads in rounds, and one fork in each iteration | 0 | 140; 126 | 1,693; 2.30 |
 
+The limit on forks showed no gain of its own: the longest pause was 86 ms with it, against 109 and 56 ms, and the links still had a backlog for 0.8 s.
 Four further runs on another machine were void, because its vCPUs waited 320 to 510 s for their host. What remains of the 2 s is about 0.3 ms of the event loop
 for each request, the first 0.3 s of accepts and forks, and one full garbage collection of 34 to 54 ms.
 
