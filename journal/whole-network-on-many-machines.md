@@ -65,7 +65,7 @@ Five times the pairs should take about 650, so that run gets 144 machines.
   dozens of nodes lost for under a second each. The commits between B and D, mainly 8150b213, cut the planners' CPU time in the cold start from 0.6-0.9 to 0.4-0.5 core.
   I attribute the difference to the machines, but no run had both commits on the same ones.
 - **The product amplifies a starved machine.** In A, 82% of the sheds blamed a link or an ingress. Steal does not appear as run-queue wait, so a node takes it for
-  missing bandwidth. Edges then avoid thousands of links, and their CPU time rises from 130 to over 300 cores. That is known issue MM1.
+  missing bandwidth. In C and D, edges then avoided thousands of links, and their CPU time rose from 130 to over 300 cores. That is known issue MM1.
 - **The run with all pairs was not made.** A fifth of them did not pass, and 144 machines would have included more starved ones.
 
 All runs of this page took 259 core-hours.

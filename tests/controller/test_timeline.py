@@ -216,6 +216,9 @@ def test_each_difference_between_epochs_has_an_entry(plan):
     assert entries[0].detail.endswith("-> 123") and "hash" not in repr(entries)
     reverted = {(entry.kind, entry.name, entry.detail) for entry in list_epoch_changes(changed, plan, NOW_S)}
     assert {("undrain", target, ""), ("event", "final", "removed")} <= reverted
+    assert [entry.scope.sites for entry in list_epoch_changes(changed, plan, NOW_S) if entry.kind == "undrain"] == [
+        None
+    ]
     assert has_changes(plan, changed) and not has_changes(changed, dataclasses.replace(changed, epoch=9))
 
 

@@ -127,7 +127,8 @@ def _find_drains(previous: Plan, plan: Plan) -> Iterator[Change]:
         yield ChangeKind.DRAIN, target, add_downstream_sites(previous, new[target]) if is_traced else Scope(), ""
     for target in sorted(old.keys() - new.keys()):
         if not (old[target].nodes and old[target].nodes <= plan.directives.drained_nodes):  # Its site's drain has it.
-            yield ChangeKind.UNDRAIN, target, old[target], ""
+            # No plan still shows which sites the drain affected, and each of them must find its end.
+            yield ChangeKind.UNDRAIN, target, Scope(nodes=old[target].nodes), ""
 
 
 def _find_events(time_s: float, previous: Plan, plan: Plan) -> Iterator[Change]:
