@@ -313,6 +313,17 @@ def test_keepalive_time_of_a_grant_that_precedes_the_newest_frame_is_no_lateness
     assert (sink.items, sink.refusal, edge.feed.late_delay_ms) == (sequences, None, 0)
 
 
+def test_keepalive_time_of_a_grant_that_announced_the_newest_frame_is_no_lateness() -> None:
+    edge = Edge()
+    sink = edge.add_viewer()
+    sequences = edge.create_frames(5)
+    edge.feed.handle_grant(sequences[-1] + 1)
+    sequences = [*sequences, *edge.create_frames(1)]
+    edge.feed.handle_keepalive(sequences[-1], True, edge.clock.now_s - 1000)
+    sequences = [*sequences, *edge.create_frames(5)]
+    assert (sink.items, sink.refusal, edge.feed.late_delay_ms) == (sequences, None, 0)
+
+
 def test_keepalive_exposes_a_lost_tail() -> None:
     edge = Edge()
     sink = edge.add_viewer()

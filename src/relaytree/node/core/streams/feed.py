@@ -184,7 +184,9 @@ class ChannelFeed:
             return
         if last_sequence < self._admission.last_sequence:
             return  # From the slower of two parents.
-        if last_sequence == self._live_sequence and send_time_s < self._ingest_time_s - KEEPALIVE_INTERVAL_S:
+        is_delivered = any(cohort.buffer.next_sequence > last_sequence for cohort in self._cohorts)
+        is_known = is_delivered or last_sequence == self._live_sequence
+        if is_known and send_time_s < self._ingest_time_s - KEEPALIVE_INTERVAL_S:
             return  # A grant has the parent's last sequence number, but the time of its last keepalive.
         ingest_time_s, wait_s = send_time_s, self._pacing_wait_s
         if wait_s:  # It stands for the frame that waits, whose age is the pair's.
