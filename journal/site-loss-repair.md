@@ -53,6 +53,10 @@ None of the three passed. Seed 203 ended one stream before time 0, in a burst of
 What remains is the epoch's own burst: an update for every node from two frontends, and 200 to 500 handshakes through the emulators.
 It takes the host's idle quarter for about half a second, and a hop then takes up to 0.2 s.
 
+At d01f4cb0, with those batches and without the trace, seeds 301 and 302 ended 6 and 3 streams in all, and 99.72 and 99.75% of the frames were live. They also had 415 and 645
+refusals, mostly while the viewers arrived, so both failed. `relaytree run curlew-1200` no longer ended a stream at its cut trunk, and failed by 4,411 refusals for CPU time
+and 12 delay checks. Earlier runs had almost no such refusals, so the [earlier limit on joins](cpu-admission.md) is the probable cause.
+
 [On 72 machines](whole-network-on-many-machines.md), with 100,000 pairs, the verdict came 0.56 s after the pause, and the median node had the epoch after 0.92 s.
 About 26,000 pairs were below the site. 1,795 streams ended, evenly over the machines, and 16,000 got a gap, because a replay is not started
 in the last 0.5 s of its deadline. Six machines lost over a quarter of their time to other tenants. That run had no trace, so the cause of the slowest repairs is unknown.
