@@ -14,7 +14,7 @@ No seed showed a wrong frame or answer, silent lateness, an epoch conflict, an e
 | --- | --- | --- | --- | --- | --- | --- | --- | --- |
 | 96 new ones | 2dd5a6e2 | 20 | 6 | 6 | 1 | 7 | 6 | 0 |
 | 96 new ones | ff639169 | 20 | 6 | 6 | 1 | 7 | 5 | 1 |
-| 43 others, from 90001 | bd7aa89b | 11 | 2 | 5 | 2 | 5 | 4 | 0 |
+| 141 others, from 90001 | bd7aa89b | 35 | 4 | 12 | 2 | 18 | 8 | 3 |
 
 The first two rows have the same seeds, from 80001 and 80251, and no change before ff639169 was developed with them. That commit has other changes too.
 Seeds 80047 and 80295 now pass, and 80036 and 80292 now fail. The fixes were developed with 104 seeds from 70001, of which 18 failed.
