@@ -18,6 +18,8 @@ No seed showed a wrong frame or answer, silent lateness, an epoch conflict, an e
 
 The first two rows have the same seeds, from 80001 and 80251, and no change before ff639169 was developed with them. That commit has other changes too.
 Seeds 80047 and 80295 now pass, and 80036 and 80292 now fail. The fixes were developed with 104 seeds from 70001, of which 18 failed.
+Most failures of the third row were not analysed. One is a `viewer_failover` behind full, long trunks (90132). In 90036, an origin is killed
+during a switchover's pause, and `end` comes 2.1 s after the last frame.
 
 ## Fixed
 
