@@ -88,6 +88,18 @@ streams used 80% of its bound, shortened a leaf's longest tick from 150 to 120 m
 
 The run queue separates the two cases: 4.5 tasks for each CPU in the joins of 300 nodes, and 7 to 16 in the ramp. So joins now stop above six tasks, and already at half of the bound.
 
+| that version, on the second machine (at most 19 s of waits) | result |
+| --- | --- |
+| 26,000 pairs, 100 s, seeds 81 and 83 | **Passed**: 7,224 and 7,727 live, no end and no gap. |
+| 5,300 pairs with a kill and a site's pause, seeds 301 and 302 | Failed: 6 and 3 ends. They also had 415 and 645 refusals, mostly in the ramp at 11 to 15% idle time, where earlier versions had none. Some viewers waited for almost a minute. |
+| 300 nodes, two sites' losses, each followed by the planners' | Valid. Failed by one keyframe that was 17 ms late. |
+| 300 nodes, random faults 831, 30 s | Valid. Failed with 11% unserved time, 82 wrongly ended streams and [one wrong answer](bugs/WA1-overstated-delay-after-a-preemption.md). |
+
+**The earlier limit probably refuses joins that fit.** Those refusals' reasons were not kept, but `run curlew-1200` also had 4,411 for CPU time at 10% idle, instead of about ten.
+An edge that one burst has limited stays so while under 20% of the time is idle. The next things to measure are to stop joins only below 8% idle time, and to end the limit once the host is no longer crowded.
+
+On borrowed machines with up to 55% steal, four fifths of the sheds named a link or an ingress. Steal is no wait in the run queue, so it probably looks like a shortage of bandwidth.
+
 The run queue is that of the whole machine. A node on two CPUs once refused a join because of the other CPUs' tasks, with a wait of 0.2 ms. The queue now counts only
 if the process waits 1.5 times as long as it runs.
 

@@ -20,3 +20,9 @@ The estimator gets the time after the read, which is always a valid upper bound.
 
 The first ping of a link can wait for a starved parent, which made the offset up to 1.65 s too low until the second ping, one round trip later. The streams on that link
 have then stalled for twice as long as the error, so no record exceeded the age of their previous frame. A bias towards the heartbeat's bound would hide the lateness of a slow link.
+
+## A second cause
+
+After that fix, one run of 300 nodes with random faults had a `late` record of 1,059 s, about the machine's uptime. A grant has the time of its parent's last keepalive, which
+can be 0. The feed ignored that time only if the grant named its newest live frame, and a frame that an earlier grant has announced does not count as live. It now ignores the time whenever
+a stream already has the named frame. A test of the feed reproduced the false delay; the run itself was not repeated.
