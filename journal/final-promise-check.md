@@ -75,10 +75,16 @@ Each run has 329 processes and 26 faults in about 180 s, on 32 vCPUs. The second
 | 4. reservations and loops | kept | kept |
 | refusals that only the lenient rules excuse | 0 | 1, without planners |
 
+The last run followed the last change of the code: seed 5303 at 9c2ceedf, with `--viewer-count 850`. It had 24 faults, 2,059 pairs, 4,757,789 frames and
+37,028 HLS parts. The delay's p99 was 169 ms, and the CPUs were 63% busy. No rule about order, gaps, repair, delay, answers, HLS, epochs, reservations or loops was broken.
+`check.py` still **exits 1**, for the first two finds below. Neither the checker nor the product was changed after it.
+
 ## Finds
 
 | find | outcome |
 | --- | --- |
+| In seed 5303, `drain` of the busiest trunk exited 1 after 2 s with "routes into chicago have no alternative to it". That site has 23 incoming trunks, and nothing was lost. A planner had restarted 1.6 s earlier. | Open: known issue DR1. The cause is not analysed. No stream was affected. |
+| In seed 5303, an origin restarted inside a GOP of an RTP publisher. Its frames until the first keyframe gave 19 `payload` and `unmarked_loss` violations. | The checker lacks the documented rule that video before a publisher's first keyframe is discarded. In the frames of that channel, every packet was published, in that order, and no audio is missing. The earliest also lack the check's own stamp packets, whose PID is in no PMT; the manual does not state that. |
 | After a planned change of origin, a client that follows preload hints got no HLS part for 2.1 s, and then ten at once. The former origin's last playlist had no hint. | Fixed in 31bad001. The longest wait is now 0.7 s. |
 | In seed 4101, 25 of 38 first HLS sessions at cold edges waited 4.6 to 6.4 s for `index.m3u8`, without a fault. They began during the first joins, and 10 to 17 s after the publishers. | Open. It is the documented fallback when the earlier segments take over 1.5 s. |
 | A new origin's first playlist begins with a gap that stands for no frame, also after a planned change. | Intended, because hls.js rejects a playlist of only parts. The checker now accepts exactly that one gap. |
