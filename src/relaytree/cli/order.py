@@ -13,7 +13,8 @@ from relaytree.cli.scenario_options import HopMarginOption, ProtectionOption, pr
 from relaytree.cli.testbed_options import Seed
 from relaytree.cli.video_options import FrameTracesOption, create_video_settings
 from relaytree.model.errors import InputError
-from relaytree.model.scenario_files import write_trunks
+from relaytree.model.scenario_files import read_trunks, update_commitments, write_trunks
+from relaytree.model.topology import Topology
 from relaytree.planning.engine import compile_kernels
 from relaytree.planning.settings import DEDICATED_HOST_HOP_MARGIN_MS, PlannerSettings, Protection
 from relaytree.testbed.bill_model.ordering import Order, OrderSettings, compute_order
@@ -51,16 +52,36 @@ def command(
     with Progress() as progress:
         progress.show_status("Loading the scenarios")
         days = [load_scenario(scenario, seed) for scenario in scenarios]
-        prepare_output(output)
+        if is_update := output.name in ("trunks.csv", "trunks.csv.gz") and output.exists():
+            _require_same_trunks(output, days[0].topology, scenarios[0])
+        else:
+            prepare_output(output)
         progress.show_status("Loading the planner; the first run compiles it")
         compile_kernels()
         topology, order = compute_order(days, settings, progress.show_status)
-    write_trunks(topology, output)
+    if is_update:
+        _require_same_trunks(output, topology, scenarios[0])  # The file may have been edited during the computation.
+        update_commitments(topology, output)
+    else:
+        write_trunks(topology, output)
     if is_json:
         print_json(msgspec.to_builtins(order))
     else:
         _print_order(order)
         print(f"Wrote {output}; put it in the network's directory as trunks.csv, and run `relaytree apply`.")
+
+
+def _require_same_trunks(path: Path, topology: Topology, scenario: str) -> None:
+    """The trunks at `path` may differ from those of `topology` only in their commitments."""
+    stored, ordered = (
+        {msgspec.structs.replace(trunk, committed_mbps=0.0) for trunk in trunks}
+        for trunks in (read_trunks(path, topology), topology.trunks)
+    )
+    if differing_sites := [trunk.sites for trunk in stored ^ ordered]:
+        raise InputError(
+            f"{path}: trunk {topology.format_trunk(min(differing_sites))} differs from that of the first scenario, "
+            f"{scenario}; name {path.parent} first to order for this file, or choose another --output"
+        )
 
 
 def _print_order(order: Order) -> None:

@@ -10,6 +10,7 @@ import typer
 
 from relaytree.model.errors import InputError
 from relaytree.model.scenario import Scenario
+from relaytree.model.scenario_files import list_scenario_files
 from relaytree.planning.bill import Bill
 from relaytree.planning.settings import Protection
 
@@ -50,6 +51,8 @@ def resolve_duration_s(scenario: Scenario, duration_s: float | None) -> float:
 def prepare_output(path: Path | None) -> None:
     """Create the directory of `path` and test it, so that a bad path fails before the long computation."""
     if path is not None:
+        if path in list_scenario_files(path.parent):
+            raise InputError(f"--output is {path}, which is a scenario's file; expected another path")
         path.parent.mkdir(parents=True, exist_ok=True)
         if not path.exists():
             path.touch()

@@ -1,10 +1,12 @@
 """A CSV file as typed columns. Every error names the file, line, column and cause."""
 
+import codecs
 import csv
 import io
 import itertools
 import math
 import re
+from collections import deque
 from collections.abc import Iterator, Sequence
 from pathlib import Path
 from typing import Any, NoReturn, TypeVar, cast
@@ -19,12 +21,18 @@ from relaytree.model.errors import InputError
 
 MAX_FILE_SIZE_BYTES = 1 << 30  # After decompression.
 MAX_NAME_LENGTH = 100
+_MAX_LINE_LENGTH = 1 << 17  # The limit of the `csv` module for one value.
 _READ_SIZE_BYTES = 1 << 20  # pyarrow allocates the requested size of each read.
 _HEADER_SEARCH_LINE_COUNT = 20
 _NUMBER_PATTERN = r"^[+-]?(\d+\.?\d*|\.\d+)([eE][+-]?\d+)?$"
-_AMBIGUOUS_NUMBER_PATTERN = r"^[1-9]\d{0,2}[.,]\d{3}$"
+_AMBIGUOUS_NUMBER_PATTERN = r"^[+-]?[1-9]\d{0,2}[.,]\d{3}$"
+# In a list, `10,25` and `1000,2500` can be two numbers, and `1 050` can be one.
+_AMBIGUOUS_LIST_PATTERN = re.compile(r"\b[1-9]\d?,[1-9]\d|[1-9]\d*,[1-9]\d\d|\d 0\d\d\b")
+_UNIT_PATTERN = re.compile(r"_(m?s|secs?|seconds|min|minutes|h|hours|d|days|weeks|months|years?|[kmg]?bps|[kmg]b_s)$")
 _CONTROL_CHARACTER_PATTERN = re.compile(r"[\x00-\x1f\x7f-\x9f]")
 _LIST_DESCRIPTION = "numbers that are separated by spaces, such as 1000 2500"
+_QUOTE_ADVICE = 'close or remove the quotation mark, or write a single one as """"'
+_END_LINE = "\ud800"  # Follows the last line. No UTF-8 text contains a surrogate.
 _FORMULA_PREFIXES = ("=", "+", "-", "@")
 _Keyword = TypeVar("_Keyword", bound=str)
 
@@ -40,10 +48,9 @@ class CsvTable:
     def __init__(self, path: Path, required_columns: Sequence[str], optional_columns: Sequence[str] = ()) -> None:
         self.path = path
         self._content = _read_content(path)
+        self._columns = {column.replace("_", ""): column for column in (*required_columns, *optional_columns)}
         self._header_line, self._delimiter, self._header = self._find_header(required_columns)
-        for column in (*required_columns, *optional_columns):
-            if self._header.count(column) > 1:
-                raise InputError(f"{path}:{self._header_line}: column {column!r} occurs more than once in the header")
+        self._check_header()
         self._rows = self._parse_rows()
         self.row_count: int = self._rows.num_rows
 
@@ -83,7 +90,10 @@ class CsvTable:
 
     def get_number_lists(self, column: str, minimum: float, maximum: float, max_count: int) -> list[list[float]]:
         """Return the numbers of each value of `column`, which are separated by spaces."""
-        rows = [text.split() for text in self.get_texts(column)]
+        cells = self.get_texts(column)
+        rows = [re.findall(r"\S+", cell, re.ASCII) for cell in cells]  # A no-break space separates thousands.
+        is_unambiguous = [not _AMBIGUOUS_LIST_PATTERN.search(cell) for cell in cells]
+        self.require(column, is_unambiguous, f"expected {_LIST_DESCRIPTION}, with a point in a decimal fraction")
         self.require(column, [len(row) <= max_count for row in rows], f"expected at most {max_count} numbers")
         numbers = np.empty((self.row_count, max(map(len, rows), default=0)))
         for index in range(numbers.shape[1]):
@@ -144,6 +154,21 @@ class CsvTable:
         """The error omits the value, because the planner logs the errors of `apply`."""
         raise InputError(f"{self.path}:{self._find_line(row)}: column {column!r} is invalid: {cause}")
 
+    def replace_numbers(self, column: str, numbers: Sequence[float]) -> None:
+        """Write the file with one of `numbers` for each row in `column`, and with its other values and title rows."""
+        # A fourth decimal digit keeps a number from matching `_AMBIGUOUS_NUMBER_PATTERN`.
+        texts = [re.sub(r"\.\d{3}$", r"\g<0>0", str(number).removesuffix(".0")) for number in numbers]
+        header, *rows = (fields for _, fields in self._iterate_rows(self._header_line - 1, self._delimiter))
+        index = [*self._header, column].index(column)
+        for fields, text in zip([header, *rows], [[*header, column][index], *texts], strict=True):
+            fields[index : index + 1] = [text]
+        output = io.StringIO()
+        output.writelines(itertools.islice(self._iterate_lines(), self._header_line - 1))
+        terminator = "\r\n" if b"\r" in self._content else "\n"
+        csv.writer(output, delimiter=self._delimiter, lineterminator=terminator).writerows([header, *rows])
+        with pa.output_stream(self.path) as stream:
+            stream.write(codecs.BOM_UTF8 * self._content.startswith(codecs.BOM_UTF8) + output.getvalue().encode())
+
     def _raise_error(self, row: int, column: str, cause: str) -> NoReturn:
         value = self._get_column(column)[row].as_py()[: 2 * MAX_NAME_LENGTH]
         raise InputError(f"{self.path}:{self._find_line(row)}: column {column!r} has value {value!r}: {cause}")
@@ -153,30 +178,51 @@ class CsvTable:
             return pa.repeat("", self.row_count)
         return self._rows.column(self._header.index(column))
 
-    def _open_text(self) -> io.TextIOWrapper:
-        return io.TextIOWrapper(io.BytesIO(self._content), encoding="utf-8-sig", newline="")
+    def _iterate_lines(self) -> Iterator[str]:
+        text, line_number = io.TextIOWrapper(io.BytesIO(self._content), encoding="utf-8-sig", newline=""), 0
+        while line := text.readline(_MAX_LINE_LENGTH + 1):
+            line_number += 1
+            if len(line) > _MAX_LINE_LENGTH:
+                raise InputError(f"{self.path}:{line_number}: is longer than {_MAX_LINE_LENGTH} characters")
+            yield line
+
+    def _normalize_header(self, name: str) -> str:
+        """Turn `Committed (Mbit/s)` into `committed_mbps`, so that no optional column is ignored for its spelling."""
+        name = re.sub(r"(?<=[kmg])bits?_s$", "bps", re.sub(r"\W+", "_", name.lower()).strip("_"))
+        return self._columns.get(name.replace("_", ""), name)
+
+    def _check_header(self) -> None:
+        location, names_by_stem = (
+            f"{self.path}:{self._header_line}",
+            {_remove_unit(name): name for name in self._header},
+        )
+        for column in self._columns.values():
+            if (count := self._header.count(column)) > 1:
+                raise InputError(f"{location}: column {column!r} occurs more than once in the header")
+            if not count and _UNIT_PATTERN.search(column) and (name := names_by_stem.get(_remove_unit(column))):
+                raise InputError(f"{location}: column {name!r} has another unit or none; expected {column!r}")
 
     def _find_header(self, required_columns: Sequence[str]) -> tuple[int, str, list[str]]:
         """Return the line number, delimiter and column names of the line that has the most `required_columns`."""
-        lines = list(itertools.islice(self._open_text(), _HEADER_SEARCH_LINE_COUNT)) or [""]
+        lines = list(itertools.islice(self._iterate_lines(), _HEADER_SEARCH_LINE_COUNT)) or [""]
         candidates = [
-            (line_number, delimiter, [_normalize_header(name) for name in line.split(delimiter)])
+            (line_number, delimiter, {self._normalize_header(name) for name in set(line.split(delimiter))})
             for line_number, line in enumerate(lines, 1)
             for delimiter in ",;\t"
         ]
-        line_number, delimiter, header = max(candidates, key=lambda item: len({*required_columns} & {*item[2]}))
+        line_number, delimiter, header = max(candidates, key=lambda item: len({*required_columns} & item[2]))
         for column in required_columns:
             if column not in header:
                 expected = ", ".join(required_columns)
                 raise InputError(f"{self.path}:{line_number}: column {column!r} is missing; expected {expected}")
         _, names = next(self._iterate_rows(line_number - 1, delimiter))
-        return line_number, delimiter, [_normalize_header(name) for name in names]
+        return line_number, delimiter, [self._normalize_header(name) for name in names]
 
     def _parse_rows(self) -> Any:
         names = [str(index) for index in range(len(self._header))]
         # A thread of pyarrow that releases a Python object while the interpreter exits aborts the process. So pyarrow
         # owns the buffer that its I/O thread reads, and only this thread holds `invalid_row_handler`.
-        buffer = pa.BufferOutputStream()
+        buffer, has_quotes = pa.BufferOutputStream(), b'"' in self._content
         buffer.writelines((self._content, b"\n"))
         try:
             table = pyarrow.csv.read_csv(
@@ -184,7 +230,7 @@ class CsvTable:
                 pyarrow.csv.ReadOptions(use_threads=False, skip_rows=self._header_line - 1, column_names=names),
                 pyarrow.csv.ParseOptions(
                     delimiter=self._delimiter,
-                    newlines_in_values=b'"' in self._content,
+                    newlines_in_values=has_quotes,
                     invalid_row_handler=lambda row: "error" if row.text.strip(" \t,;") else "skip",
                 ),
                 pyarrow.csv.ConvertOptions(column_types=dict.fromkeys(names, pa.string())),
@@ -195,6 +241,8 @@ class CsvTable:
                     cause = f"has {len(fields)} fields; expected {len(names)}: {', '.join(self._header)}"
                     raise InputError(f"{self.path}:{line_number}: {cause}") from error
             raise InputError(f"{self.path}: {error}") from error
+        if has_quotes and any(map(_has_line_break, table.columns)):
+            deque(self._iterate_rows(self._header_line, self._delimiter), maxlen=0)
         columns = [pc.utf8_trim_whitespace(column) for column in table.columns]
         if b"'" in self._content:
             escape_pattern = f"^'([{re.escape(''.join(_FORMULA_PREFIXES))}])"
@@ -206,19 +254,44 @@ class CsvTable:
         return next(itertools.islice(self._iterate_rows(self._header_line, self._delimiter), row, None))[0]
 
     def _iterate_rows(self, skipped_line_count: int, delimiter: str) -> Iterator[tuple[int, list[str]]]:
-        """Yield the line number and fields of each non-empty row. pyarrow does not report line numbers."""
-        reader = csv.reader(itertools.islice(self._open_text(), skipped_line_count, None), delimiter=delimiter)
+        """Yield the first line's number and the fields of each non-empty row, and reject unpaired quotation marks.
+
+        pyarrow reports no line numbers, and accepts the end of the file inside a quoted value.
+        """
+        lines = itertools.islice(self._iterate_lines(), skipped_line_count, None)
+        reader, line_number = (
+            csv.reader(itertools.chain(lines, [_END_LINE]), delimiter=delimiter),
+            skipped_line_count + 1,
+        )
         try:
             for fields in reader:
-                if any(field.strip() for field in fields):
-                    yield skipped_line_count + reader.line_num, fields
+                last_line_number = skipped_line_count + reader.line_num
+                if last_line_number > line_number:
+                    self._check_quotes(fields, delimiter, line_number, last_line_number)
+                if (text := "".join(fields)).strip() and text != _END_LINE:
+                    yield line_number, fields
+                line_number = last_line_number + 1
         except csv.Error as error:
-            raise InputError(f"{self.path}:{skipped_line_count + reader.line_num}: {error}") from error
+            raise InputError(f"{self.path}:{line_number}: {error}; {_QUOTE_ADVICE}") from error
+
+    def _check_quotes(self, fields: list[str], delimiter: str, line_number: int, last_line_number: int) -> None:
+        """A value may have line breaks, but not so that two of its row's lines have the fields of a whole row."""
+        location, lines = f"{self.path}:{line_number}", delimiter.join(fields).splitlines()
+        if fields[-1].endswith(_END_LINE):
+            raise InputError(f"{location}: a quotation mark is not closed; {_QUOTE_ADVICE}")
+        if sum(line.count(delimiter) >= len(fields) - 1 for line in lines) > 1:
+            raise InputError(
+                f"{location}: a quoted value contains the rows to line {last_line_number}; {_QUOTE_ADVICE}"
+            )
 
 
-def _normalize_header(name: str) -> str:
-    """Turn `Delay bound (ms)` into `delay_bound_ms`, so that an optional column is not ignored for its spelling."""
-    return re.sub(r"\W+", "_", name.lower()).strip("_")
+def _remove_unit(name: str) -> str:
+    return _UNIT_PATTERN.sub("", name).replace("_", "")
+
+
+def _has_line_break(column: Any) -> bool:
+    values = (chunk.buffers()[2].to_pybytes() for chunk in column.chunks)
+    return any(b"\n" in data or b"\r" in data for data in values)
 
 
 def _read_content(path: Path) -> bytes:

@@ -112,9 +112,8 @@ def write_scenario(scenario: Scenario, directory: Path, is_compressed: bool = Tr
     if scenario.operations:
         rows["operations"] = [(o.time_s, o.action, o.target, o.duration_s, o.value) for o in scenario.operations]
     directory.mkdir(parents=True, exist_ok=True)
-    for name in _COLUMNS:
-        for path in _find_files(directory, name):
-            path.unlink()
+    for path in list_scenario_files(directory):
+        path.unlink()
     for name, file_rows in rows.items():
         _write_rows(directory / f"{name}.csv", [column for columns in _COLUMNS[name] for column in columns], file_rows)
     write_trunks(scenario.topology, directory / "trunks.csv")
@@ -142,6 +141,22 @@ def write_trunks(topology: Topology, path: Path) -> None:
         for trunk in topology.trunks
     )
     _write_rows(path, header, (row[: len(header)] for row in rows))
+
+
+def read_trunks(path: Path, topology: Topology) -> tuple[Trunk, ...]:
+    """Read a `trunks.csv` between the sites of `topology`."""
+    return _read_trunks(CsvTable(path, *_COLUMNS["trunks"]), [site.name for site in topology.sites])
+
+
+def update_commitments(topology: Topology, path: Path) -> None:
+    """Change only `committed_mbps` of the `trunks.csv` at `path`, which has the trunks of `topology` in any order."""
+    rates_mbps = {trunk.sites: trunk.committed_mbps for trunk in topology.trunks}
+    numbers = [rates_mbps[trunk.sites] for trunk in read_trunks(path, topology)]
+    CsvTable(path, *_COLUMNS["trunks"]).replace_numbers("committed_mbps", numbers)
+
+
+def list_scenario_files(directory: Path) -> list[Path]:
+    return [path for name in _COLUMNS for path in _find_files(directory, name)]
 
 
 def _write_rows(path: Path, header: Sequence[str], rows: Iterable[Sequence[object]]) -> None:
