@@ -171,11 +171,17 @@ class AdminApi:
         text = request.match_info["target"]
         plan = await self._get_confirmed_plan()
         target = drains.parse_target(plan.topology, text)
-        if request.method == "PUT":
-            drains.check_backup_origins(plan, target)
+
+        def create_change(latest_plan: Plan) -> tuple[Topology, Directives]:
+            nonlocal target
+            target = drains.parse_target(latest_plan.topology, text)  # An earlier `apply` may have been unsaved.
+            if request.method == "DELETE":
+                return latest_plan.topology, target.remove_from(latest_plan.directives)
+            drains.check_backup_origins(latest_plan, target)
+            return latest_plan.topology, target.add_to(latest_plan.directives)
+
         if request.method != "GET":
-            update_directives = target.add_to if request.method == "PUT" else target.remove_from
-            await self._save_change(request, lambda plan: (plan.topology, update_directives(plan.directives)))
+            await self._save_change(request, create_change)
             # The change is saved, so a loss of leadership must no longer fail the request.
             plan = self._replica.saved.plan or plan
         demand = await get_live_demand(self._replica, plan.topology)
@@ -223,7 +229,8 @@ class AdminApi:
         is_dry_run = _parse_dry_run(request)
         large_request = request.clone(client_max_size=MAX_TOPOLOGY_BODY_BYTES)
         files = await read_json_body(large_request, dict[topology_changes.FileName, str])
-        base = await self._get_confirmed_plan()
+        async with self._change_lock:  # The files may equal the saved topology, and undo an unsaved `apply`.
+            base = await self._get_confirmed_plan()
         current = compute_target_topology(base)
         requested = await asyncio.to_thread(topology_changes.parse_topology, files)
         topology = await asyncio.to_thread(topology_changes.merge_topology, current, requested)

@@ -1,9 +1,13 @@
-"""Drives the worker: on a follower it keeps an engine at the saved plan, and on the leader it proposes epochs."""
+"""Drives the worker: on a follower it keeps an engine at the saved plan, and on the leader it proposes epochs.
+
+The leader has one proposer at a time: the engine while it runs, and otherwise `_save_direct_epochs`.
+"""
 
 import asyncio
 import time
 from collections.abc import Awaitable, Callable
 from contextlib import nullcontext, suppress
+from dataclasses import dataclass, field
 from typing import Protocol, TypeVar
 
 import msgspec
@@ -48,6 +52,14 @@ class EpochLog(Protocol):
     async def propose(self, epoch: int, payload: bytes) -> object | None: ...
 
 
+@dataclass(eq=False)
+class _EngineRun:
+    """One engine's period as the proposer. Its unsaved changes end with it, so no other proposer may confirm them."""
+
+    requests: list[asyncio.Future[int | None]] = field(default_factory=list)  # For the next step.
+    included_requests: list[asyncio.Future[int | None]] = field(default_factory=list)  # In a step that has started.
+
+
 class PlanningLoop:
     def __init__(
         self, saved: SavedEpochs, initial_topology: Topology, settings: PlannerSettings, event_log: EventLog
@@ -66,8 +78,7 @@ class PlanningLoop:
         self._saved, self._initial_topology, self._settings = saved, initial_topology, settings
         self._worker: WorkerProcess | None = None
         self._leadership_count = 0  # Distinguishes consecutive periods of leadership.
-        self._is_engine_running = False
-        self._stopped_engine_count = 0
+        self._engine_run: _EngineRun | None = None
         self._new_reports = ReportQueue()
         self.partitioned_nodes: frozenset[int] = frozenset()  # Empty on a follower.
         self._crashed_nodes: frozenset[int] = frozenset()
@@ -108,7 +119,7 @@ class PlanningLoop:
     def _store_report(self, report: SequencedReport) -> None:
         self._queue_report(report, self.reports.reports.get(report.state.node))
         self.reports.add_report(report)
-        if self._is_engine_running:
+        if self._engine_run is not None:
             self._has_input.set()
 
     def _queue_report(self, report: SequencedReport, previous: SequencedReport | None) -> None:
@@ -125,7 +136,7 @@ class PlanningLoop:
         """Wait until the engine plans with the reports of all running nodes, or this replica does not lead."""
         deadline_s = time.monotonic() + ALL_REPORTS_TIMEOUT_S
         while self.is_leader:
-            if self._is_engine_running and (time.monotonic() > deadline_s or self._has_all_reports()):
+            if self._engine_run is not None and (time.monotonic() > deadline_s or self._has_all_reports()):
                 return
             await asyncio.sleep(TICK_INTERVAL_S)
 
@@ -168,6 +179,7 @@ class PlanningLoop:
         self.is_leader = is_leader
         self._leadership_count += 1
         self._may_start_engine = False
+        self._end_engine_run()
         if is_leader:
             self._is_direct_epoch_due.set()
         else:
@@ -195,7 +207,7 @@ class PlanningLoop:
 
         `function` is a module-level function. It may raise `InputError`, and may use `worker_state.engine`.
         """
-        if self._worker is None or not self.is_leader or not self._is_engine_running:
+        if self._worker is None or self._engine_run is None:
             raise OperationError("this planner is not the leader, or its worker is starting")
         try:
             return await self._worker.call(function, *arguments)
@@ -204,12 +216,14 @@ class PlanningLoop:
 
     async def submit_change(self, function: Callable[..., object], *arguments: object) -> int:
         """Call `function` like `call_worker`, and return the first saved epoch that reflects its engine inputs."""
-        engine_identity = self._leadership_count, self._stopped_engine_count
+        engine_run = self._engine_run
         await self.call_worker(function, *arguments)
-        epoch = await self.request_epoch()
-        if epoch is None or engine_identity != (self._leadership_count, self._stopped_engine_count):
-            raise OperationError("the leader or its worker changed; the change may or may not have been saved")
-        return epoch
+        if engine_run is not None and engine_run is self._engine_run:
+            engine_run.requests.append(request := asyncio.get_running_loop().create_future())
+            epoch: int | None = await request
+            if epoch is not None:
+                return epoch
+        raise OperationError("the leader or its worker changed; the change may or may not have been saved")
 
     async def run(self, log: EpochLog) -> None:
         async with asyncio.TaskGroup() as tasks:
@@ -232,11 +246,11 @@ class PlanningLoop:
                 await asyncio.sleep(WORKER_RESTART_DELAY_S)
 
     async def _save_direct_epochs(self, log: EpochLog) -> None:
-        """Save epochs without planning: when a leadership begins, and on request while no worker is ready."""
+        """Save epochs without planning: when a leadership begins, and on request while no engine can run."""
         while True:
             await self._is_direct_epoch_due.wait()
             self._is_direct_epoch_due.clear()
-            is_requested = bool(self._epoch_requests) and not self.is_worker_ready
+            is_requested = bool(self._epoch_requests) and not self.is_worker_ready and self._engine_run is None
             if not self.is_leader or (self._may_start_engine and not is_requested):
                 continue
             leadership_count, plan = self._leadership_count, self._saved.plan
@@ -312,47 +326,49 @@ class PlanningLoop:
         await worker.call(WorkerState.start_engine, self._new_reports.take_batch())
 
     async def _plan_epochs(self, worker: WorkerProcess, log: EpochLog, has_engine: bool) -> None:
-        leadership_count, epoch = self._leadership_count, self._saved.epoch
-        if epoch == 0:
-            await worker.call(WorkerState.create_first_plan, self._initial_topology)
-        self._is_engine_running = True
-        included_requests: list[asyncio.Future[int | None]] = []
+        epoch = self._saved.epoch
+        engine_run = self._engine_run = _EngineRun()
         try:
+            if epoch == 0:
+                await worker.call(WorkerState.create_first_plan, self._initial_topology)
             if not has_engine:
                 await self._start_engine(worker)
             sent_lost = None
-            while leadership_count == self._leadership_count:
+            while engine_run is self._engine_run:
                 self._has_input.clear()
                 lost, sent_lost = None if self._lost == sent_lost else self._lost, self._lost
                 inputs = PlanningInputs(
                     self._new_reports.take_batch(time.monotonic()),
                     lost,
                     self._origin_incarnations,
-                    bool(self._epoch_requests),
+                    bool(self._epoch_requests or engine_run.requests),
                     self._is_verdict_likely,
                     self.credentials,
                     partitioned_nodes=self.partitioned_nodes,
                     crashed_nodes=self._crashed_nodes,
                     successor_status=self._successor_status,
                 )
-                included_requests += self._epoch_requests
-                self._origin_incarnations, self._epoch_requests = {}, []
+                engine_run.included_requests += self._epoch_requests + engine_run.requests
+                self._origin_incarnations, self._epoch_requests, engine_run.requests = {}, [], []
                 start_time_s = time.monotonic()
                 entry, delay_s, self.switchover_trunks = await worker.call(WorkerState.run_step, inputs)
                 self.planning_time_s += time.monotonic() - start_time_s
                 if entry is None:
                     has_backlog = self._new_reports.has_waiting_reports
                     await self._wait_for_input(min(delay_s, TICK_INTERVAL_S) if has_backlog else delay_s)
-                elif leadership_count == self._leadership_count and await log.propose(epoch + 1, entry) is not None:
+                elif engine_run is self._engine_run and await log.propose(epoch + 1, entry) is not None:
                     epoch += 1
-                    _resolve_requests(included_requests, epoch)
-                elif leadership_count == self._leadership_count:
+                    _resolve_requests(engine_run.included_requests, epoch)
+                elif engine_run is self._engine_run:
                     self._may_start_engine = False
                     return
         finally:
-            self._is_engine_running, self.switchover_trunks = False, frozenset()
-            self._stopped_engine_count += 1
-            _resolve_requests(included_requests, None)
+            self._end_engine_run()
+
+    def _end_engine_run(self) -> None:
+        engine_run, self._engine_run, self.switchover_trunks = self._engine_run, None, frozenset()
+        if engine_run is not None:
+            _resolve_requests(engine_run.included_requests + engine_run.requests, None)
 
     async def _wait_for_input(self, timeout_s: float) -> None:
         if timeout_s > 0:
