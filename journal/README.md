@@ -116,6 +116,7 @@ at that time, so a later entry can replace its mechanism or its figures. The [ma
 - [The timeline](timeline.md)
 - [Dashboard and reports: panels rendered on the server](dashboard.md)
 - [Signed tokens and rotation](credentials.md)
+- [A revocation is a version, not a list](revocation.md)
 - [Budgets for unauthenticated input](input-limits.md)
 - [What the code assumes about its platform](platform-assumptions.md)
 - [A new user's trial, and the code's assumptions about its platform](new-user-trial.md)

@@ -19,7 +19,7 @@ async def generate_frames():
         await asyncio.sleep(0.04)
 
 
-async def test_heal_ends_only_the_publisher_that_began_after_the_revocation(tmp_path) -> None:
+async def test_heal_ends_only_the_publisher_that_began_after_the_overlap(tmp_path) -> None:
     topology = create_topology({"a": 1}, [("cloud", "a", 5, 0.5)], channel_count=2)
     old_channel, new_channel = (channel.name for channel in topology.channels)
     async with (
@@ -31,7 +31,7 @@ async def test_heal_ends_only_the_publisher_that_began_after_the_revocation(tmp_
         await asyncio.sleep(5)
         await cluster.set_network_faults(NetworkFaults(isolated_groups=(frozenset(["origin"]),)))
         operator = Operator("--state-directory", cluster.state.path)
-        await operator.run_command("token", "rotate", "publish", "--overlap-s", 0)
+        await operator.run_command("token", "rotate", "publish", "--overlap-s", 1)
         await asyncio.sleep(2)
         new_publisher = asyncio.create_task(client.publish(url, new_channel, generate_frames()))
         token = load_tokens(cluster.state.config_directory).publish
@@ -46,14 +46,29 @@ async def test_heal_ends_only_the_publisher_that_began_after_the_revocation(tmp_
         old_publisher.cancel()
 
 
-async def test_heal_keeps_a_publisher_that_began_in_the_isolation_before_the_revocation(tmp_path) -> None:
+async def test_heal_keeps_a_publisher_that_began_in_the_isolation_before_the_rotation(tmp_path) -> None:
     topology = create_topology({"a": 1}, [("cloud", "a", 5, 0.5)], channel_count=1)
     async with start_cluster(topology, tmp_path / "cluster") as cluster, Client(cluster.tokens["publish"]) as client:
         await cluster.set_network_faults(NetworkFaults(isolated_groups=(frozenset(["origin"]),)))
         task = asyncio.create_task(client.publish(cluster.urls["origin"], topology.channels[0].name, generate_frames()))
         await asyncio.sleep(2)
         operator = Operator("--state-directory", cluster.state.path)
-        await operator.run_command("token", "rotate", "publish", "--overlap-s", 0)
+        await operator.run_command("token", "rotate", "publish", "--overlap-s", 1)
         await cluster.set_network_faults(NetworkFaults())
         await asyncio.wait([task], timeout=5)
         assert task.cancel(), task.exception()
+
+
+async def test_heal_ends_a_publisher_whose_token_was_revoked_in_the_isolation(tmp_path) -> None:
+    topology = create_topology({"a": 1}, [("cloud", "a", 5, 0.5)], channel_count=1)
+    async with start_cluster(topology, tmp_path / "cluster") as cluster, Client(cluster.tokens["publish"]) as client:
+        task = asyncio.create_task(client.publish(cluster.urls["origin"], topology.channels[0].name, generate_frames()))
+        await asyncio.sleep(2)
+        await cluster.set_network_faults(NetworkFaults(isolated_groups=(frozenset(["origin"]),)))
+        operator = Operator("--state-directory", cluster.state.path)
+        for overlap_s in (0, 3600):
+            await operator.run_command("token", "rotate", "publish", "--overlap-s", overlap_s)
+        assert not task.done()
+        await cluster.set_network_faults(NetworkFaults())
+        with pytest.raises(RequestError, match="401 unauthorized"):
+            await asyncio.wait_for(task, 10)

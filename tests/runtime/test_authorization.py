@@ -23,7 +23,7 @@ CLAIMS = {"role": "view", "exp": 1 << 33}
 @pytest.mark.parametrize("algorithm", KEYS)
 def test_signed_token_gives_its_role_and_channel_and_counts_as_one_viewer(algorithm: str) -> None:
     token = jwt.encode(CLAIMS | {"channel": "news", "sub": "subscriber-7"}, jwt.Key.load(KEYS[algorithm], algorithm))
-    assert AUTHORIZER.verify_token(token) == Permission("view", "news", 1)
+    assert AUTHORIZER.verify_token(token)._replace(credential_id=b"") == Permission("view", b"", "news", 1)
 
 
 @pytest.mark.parametrize(
@@ -76,3 +76,25 @@ def test_revocation_keeps_its_time_and_also_binds_a_node_whose_clock_is_behind()
     ]
     with pytest.raises(InvalidTokenError):
         authorizer.verify_token("first")
+
+
+@pytest.mark.parametrize(
+    ("rotations", "is_revoked"),
+    [
+        ([("second", 0)], True),
+        ([("second", 0), *((f"later-{index}", 1) for index in range(40))], True),
+        ([("second", 1), ("third", 1), ("fourth", 0)], True),
+        ([("second", 1), ("third", 1)], False),
+        ([("second", 60), ("first", 0), ("third", 1), ("fourth", 1)], False),
+    ],
+)
+def test_only_a_rotation_without_overlap_to_another_value_revokes_a_credential(rotations, is_revoked) -> None:
+    credentials = (Credential("view", hash_token("first")), Credential("publish", hash_token("other")))
+    authorizer = Authorizer({}, lambda: credentials)
+    credential_ids = [authorizer.verify_token(token).credential_id for token in ("first", "other")]
+    for index, (token, overlap_s) in enumerate(rotations):
+        for is_staged in (True, False):
+            rotation = Rotation(hash_token(token), overlap_s, is_staged)
+            credentials = rotate_credential(credentials, "view", rotation, 10.0 * index)
+            credential_ids[2:] = credential_ids[2:] * (not is_staged) + [authorizer.verify_token(token).credential_id]
+    assert list(map(authorizer.is_revoked, credential_ids)) == [is_revoked, False, False, False]

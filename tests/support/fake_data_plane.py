@@ -7,6 +7,7 @@ from collections.abc import AsyncIterator
 from contextlib import asynccontextmanager, nullcontext
 from dataclasses import dataclass
 
+from relaytree.controller.admin.credentials import Rotation, rotate_credential
 from relaytree.model.confirmation_messages import Confirmation
 from relaytree.model.node_plan import Directory, NodePlan, NodeUpdate, encode_directory
 from relaytree.model.origin_assignment import EPOCH_SHIFT
@@ -23,7 +24,7 @@ from relaytree.node.requests import get_unready_reason
 from relaytree.node.server import NodeApi
 from relaytree.node.timing import RETRY_GRACE_S
 from relaytree.node.workers.pool import WorkerPool
-from relaytree.runtime.authorization import Authorizer
+from relaytree.runtime.authorization import Authorizer, list_initial_credentials
 from relaytree.runtime.config import hash_token
 from relaytree.runtime.http import HttpServer
 from relaytree.runtime.https_certificate import ServerCertificate
@@ -213,6 +214,12 @@ class FakeDataPlane:
     def batch_frames(self):
         return nullcontext()
 
+    def rotate_credential(self, kind, value: str, overlap_s: float, is_staged: bool = False) -> None:
+        plan = self.plan
+        credentials = plan.credentials or list_initial_credentials(TOKEN_ROLES)
+        credentials = rotate_credential(credentials, kind, Rotation(value, overlap_s, is_staged), time.time())
+        plan.apply_update(NodeUpdate(plan.epoch + 1, "hash", plan.epoch, credentials=credentials))
+
     def can_drain_backlog(self, channel: int, size_bytes: int) -> bool:
         return True
 
@@ -247,7 +254,8 @@ async def serve_fake_node(
             if data_plane.last_sequence == last_sequence:
                 data_plane.send_keepalive()
 
-    server = HttpServer(Authorizer(TOKEN_ROLES), lambda: get_unready_reason(data_plane))
+    authorizer = Authorizer(TOKEN_ROLES, lambda: data_plane.plan.credentials)
+    server = HttpServer(authorizer, lambda: get_unready_reason(data_plane))
     pool = WorkerPool(max_worker_count)
     api = NodeApi(data_plane, server, pool, PeerService(b"link secret", None))
     api.confirmations.send_request = lambda request: api.confirmations.handle_confirmation(

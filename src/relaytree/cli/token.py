@@ -45,7 +45,7 @@ def rotate_credential(
     state_directory: LocalStateDirectory = None,
     is_json: JsonFlag = False,
 ) -> None:
-    """Replace a token or the signing key on the running cluster. Open streams continue."""
+    """Replace a token or the signing key on the running cluster. Only --overlap-s 0 ends open streams."""
     client = AdminClient(config_directory, state_directory)
     directory, token, key = client.config_directory, identity.generate_token(), identity.generate_key()
     if kind != Kind.KEY and public_key is not None:

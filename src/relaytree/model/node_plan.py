@@ -167,6 +167,7 @@ class NodePlan:
         # Called in reverse order while the previous directory is still valid. Each discards its state of the indexes.
         self.stale_index_callbacks: list[Callable[[StaleIndexes], None]] = []
         self.credentials: tuple[Credential, ...] = ()
+        self.credential_callbacks: list[Callable[[], None]] = []  # Called after an update that changes them.
         self.directory_callbacks: list[Callable[[], None]] = []  # Called after an update that has a directory.
         self.transferred_channels: tuple[int, ...] = ()
         self.event_channels: tuple[int, ...] = ()
@@ -214,11 +215,13 @@ class NodePlan:
         self.origin_start = update.origin_start or self.origin_start
         self.is_origin_closed = update.is_origin_closed
         self.is_drained, self.is_topology_changing = update.is_drained, update.is_topology_changing
-        self.credentials = merge_credentials(update.credentials, self.credentials)
+        old_credentials, self.credentials = self.credentials, merge_credentials(update.credentials, self.credentials)
         self.transferred_channels, self.event_channels = update.transferred_channels, update.event_channels
         self._event_targets = update.event_targets
         self.epoch, self.epoch_hash = update.epoch, update.epoch_hash
         for callback in self.directory_callbacks if update.directory is not None else ():
+            callback()
+        for callback in self.credential_callbacks if self.credentials != old_credentials else ():
             callback()
 
     def is_event_branch(self, channel: int, target: int) -> bool:

@@ -16,7 +16,7 @@ from relaytree.model.delay_histogram import DELAY_BUCKET_BOUNDS_MS, DELAY_BUCKET
 from relaytree.model.refusal import Refusal
 from relaytree.model.reports import NodeReport
 from relaytree.node.control.peers import PeerService
-from relaytree.node.final_answers import check_missed_revocation, confirm_error
+from relaytree.node.final_answers import confirm_error
 from relaytree.node.ingest.listeners.service import InputListeners
 from relaytree.node.ingest.listeners.srt import SrtSettings
 from relaytree.node.ingest.publishing import PublishingService
@@ -27,6 +27,7 @@ from relaytree.node.output.stream_protocol import SESSION_RESOURCE, STREAM_ROUTE
 from relaytree.node.output.subscriptions import SubscriptionService
 from relaytree.node.recent_failures import RecentFailures
 from relaytree.node.requests import get_drain_reason, get_unready_reason
+from relaytree.node.revocations import Revocations
 from relaytree.node.workers.pool import WorkerPool
 from relaytree.runtime.authorization import Authorizer, Permission
 from relaytree.runtime.config import ClusterConfig, ProcessOptions, get_process_directory, load_process_config
@@ -47,8 +48,8 @@ class NodeApi:
         self.redirect_notices = subscriptions.redirect_notices
         self.confirmations = EpochConfirmations(lambda: data_plane.plan.epoch)
         server.confirm_error = partial(confirm_error, data_plane.plan, self.confirmations)
-        check_token = partial(check_missed_revocation, self.confirmations, server.was_token_revoked)
-        self._publishing = publishing = PublishingService(data_plane, check_token)
+        self._revocations = Revocations(data_plane.plan, server.authorizer, self.confirmations, pool)
+        self._publishing = publishing = PublishingService(data_plane, self._revocations.watch_publisher)
         self.schedule_switchover = publishing.schedule_switchover
         self._listeners: InputListeners | None = None
         pool.create_protocol = self._create_protocol = partial(StreamProtocol, server, self._open_stream)
@@ -125,12 +126,14 @@ class NodeApi:
         try:
             if request.resource == SESSION_RESOURCE:
                 return await self._hls.open_session(request, permission, protocol)
-            return await self._subscriptions.open_stream(request, permission, protocol)
+            location = await self._subscriptions.open_stream(request, permission, protocol)
         except HttpError as error:
             channel = self._data_plane.plan.channel_indexes.get(request.channel_name)
             if error.status == 503 and channel is not None:
                 self._recent_failures.record_refusal(channel, error.reason)
             raise
+        self._revocations.watch_stream(protocol.transport, permission.credential_id)
+        return location
 
     async def _get_stream(self, request: web.Request) -> web.StreamResponse:
         self._hls.resolve_renditions(request.match_info["channel"])

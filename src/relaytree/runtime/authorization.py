@@ -10,12 +10,15 @@ from relaytree.model.credentials import (
     TokenRole,
     UnknownCredentialsError,
     UnknownTokenError,
+    is_credential_revoked,
 )
 from relaytree.runtime.config import hash_token
+from relaytree.runtime.signed_tokens import verify_signed_token
 
 
 class Permission(NamedTuple):
     role: TokenRole
+    credential_id: bytes  # For `is_revoked`.
     channel: str | None = None  # None: every channel.
     max_viewer_count: int | None = None  # For one subscription. None: any number.
 
@@ -34,6 +37,10 @@ class Authorizer:
         now_s = time.time()
         return self._verify_token(token, lambda credential: credential.is_valid(now_s))
 
+    def is_revoked(self, credential_id: bytes) -> bool:
+        """Return whether requests that began with this credential must end. An expiry does not end them."""
+        return is_credential_revoked(self._get_credentials() or (), credential_id)
+
     def was_token_revoked(self, token: str, time_s: float) -> bool:
         """Return whether `token` matches no credential that was valid at Unix time `time_s`, whatever its claims."""
         try:
@@ -45,7 +52,7 @@ class Authorizer:
     def _verify_token(self, token: str, is_valid: Callable[[Credential], bool]) -> Permission:
         if not token:
             raise InvalidTokenError("the token is missing")
-        token_hash, public_keys = hash_token(token), []
+        token_hash, keys = hash_token(token), dict[str, Credential]()
         credentials = self._get_credentials()
         if credentials is None:
             raise UnknownCredentialsError
@@ -53,15 +60,13 @@ class Authorizer:
             if not is_valid(credential):
                 continue
             if credential.kind == "key":
-                public_keys.append(credential.value)
+                keys[credential.value] = credential
             elif credential.value == token_hash:
-                return Permission(credential.kind)
-        if not public_keys or token.count(".") != 2:
+                return Permission(credential.kind, credential.encode_id())
+        if not keys or token.count(".") != 2:
             raise UnknownTokenError("the token is unknown")
-        from relaytree.runtime.signed_tokens import verify_signed_token  # It adds 8 MiB to a node.
-
-        claims = verify_signed_token(token, public_keys)
-        return Permission(claims.role, claims.channel, claims.viewers)
+        claims, public_key = verify_signed_token(token, keys)
+        return Permission(claims.role, keys[public_key].encode_id(), claims.channel, claims.viewers)
 
 
 def list_initial_credentials(token_roles: Mapping[str, TokenRole]) -> tuple[Credential, ...]:

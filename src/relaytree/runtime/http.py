@@ -141,7 +141,7 @@ class HttpServer:
     ) -> None:
         self.metrics = Metrics()
         self.has_expired_certificate: Callable[[], bool] = lambda: False  # `start_for_process` sets it.
-        self._authorizer, self.was_token_revoked = authorizer, authorizer.was_token_revoked
+        self.authorizer, self.is_revoked = authorizer, authorizer.is_revoked
         # Returns False if the process has meanwhile learned what may change the answer. It may raise another error.
         self.confirm_error: Callable[[HttpError], Awaitable[bool]] | None = None
         self._readiness_checks = [get_unready_reason]
@@ -317,7 +317,7 @@ class HttpServer:
     def authorize_token(self, token: str, required_role: TokenRole, channel_name: str | None) -> Permission:
         """Count a request, and raise `HttpError` unless `token` and the rate limit permit it."""
         try:
-            permission = role, channel, _ = self._authorizer.verify_token(token)
+            permission = role, _, channel, _ = self.authorizer.verify_token(token)
         except UnknownCredentialsError as error:
             self._count_request("unauthenticated")
             refusal = self._find_unready_reason() or Refusal("not_ready", "the process has no current epoch")

@@ -60,16 +60,17 @@ def sign_token(claims: Claims, private_key_pem: bytes) -> str:
     return jwt.encode(msgspec.to_builtins(claims), jwt.Key.load(private_key_pem, "ES256"))
 
 
-def verify_signed_token(token: str, public_key_pems: Iterable[str]) -> Claims:
+def verify_signed_token(token: str, public_key_pems: Iterable[str]) -> tuple[Claims, str]:
+    """Return the claims, and the one of `public_key_pems` that has signed them."""
     try:
-        for key in map(_load_public_key, public_key_pems):
+        for pem in public_key_pems:
             with contextlib.suppress(jwt.InvalidSignatureError, jwt.InvalidAlgorithmError):
                 # An issuer's clock may be ahead of this one, so `iat` can be in the future.
-                payload = jwt.decode(token, key, options={"verify_iat": False, "verify_aud": False})
+                payload = jwt.decode(token, _load_public_key(pem), options={"verify_iat": False, "verify_aud": False})
                 claims = msgspec.convert(payload, Claims)
                 if AUDIENCE not in ([claims.aud] if isinstance(claims.aud, str) else claims.aud):
                     raise jwt.InvalidAudienceError(f"aud does not name {AUDIENCE}")
-                return claims
+                return claims, pem
     except (jwt.PyJWTError, msgspec.ValidationError, UnicodeError) as error:
         raise InvalidTokenError(f"the signed token is invalid: {error}") from error
     raise UnknownTokenError("the token is signed by no current key")

@@ -6,7 +6,7 @@ from typing import Annotated
 import msgspec
 from msgspec.structs import replace
 
-from relaytree.model.credentials import Credential, CredentialKind
+from relaytree.model.credentials import Credential, CredentialKind, Revocation, compute_digest, find_revocation
 from relaytree.model.errors import InputError
 from relaytree.runtime.signed_tokens import normalize_public_key
 
@@ -37,7 +37,10 @@ def rotate_credential(
         for each in credentials
         if each.value != value
     )
-    credential = Credential(kind, value, version=max([epoch, *(each.version or 0 for each in credentials)]) + 1)
+    version = max([epoch, *(each.version or 0 for each in credentials)]) + 1
+    is_revoking = not rotation.overlap_s and not rotation.is_staged
+    revocation = Revocation(version, compute_digest(value)) if is_revoking else find_revocation(credentials, kind)
+    credential = Credential(kind, value, version=version, revocation=revocation or msgspec.UNSET)
     result = (credential, *(each for each in limited_credentials if each.is_valid(now_s)))
     if len(result) > MAX_CREDENTIAL_COUNT and rotation.overlap_s:
         raise InputError(f"{len(result)} credentials would be valid; the limit is {MAX_CREDENTIAL_COUNT}")

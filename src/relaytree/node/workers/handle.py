@@ -158,6 +158,7 @@ class WorkerTransport(asyncio.Transport):
         self.refusal: Refusal | None = None  # Set above the connection limit: it gets this or a redirect, and closes.
         self._header_tail = b""
         self.handle_stream_failure: Callable[[Refusal], None] | None = None
+        self.credential_id = b""  # With which its stream was requested.
         self._protocol: asyncio.Protocol | None = None
         self._read_size_bytes = 0
         self._is_closing = self._is_paused = False

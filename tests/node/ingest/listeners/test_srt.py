@@ -11,6 +11,7 @@ from structlog.testing import capture_logs
 from relaytree.model.addresses import split_address
 from relaytree.node.ingest.listeners.srt import PASSPHRASE_FILE
 from relaytree.node.ingest.mpegts import NULL_PACKET
+from relaytree.runtime.config import hash_token
 from tests.support.headends import allocate_udp_address, create_pictures, open_sender, send_datagrams, split_datagrams
 from tests.support.srt import open_lossy_proxy, requires_srt_tools, run_process
 from tests.support.waiting import wait_until
@@ -136,3 +137,12 @@ async def test_listener_beyond_loopback_waits_for_a_valid_passphrase(origin, tmp
     assert expected_message in (await origin.wait_for_health(lambda health: health.state == "failed")).message
     (tmp_path / PASSPHRASE_FILE).write_text(PASSPHRASE)
     await origin.wait_for_health(lambda health: health.state == "absent")
+
+
+async def test_revocation_disconnects_a_caller(origin, address):
+    async with connect_caller(origin, address) as send_stream:
+        await send_stream(STREAM)
+        await origin.wait_for_output(STREAM)
+        origin.data_plane.rotate_credential("publish", hash_token("second"), 0)
+        await asyncio.wait_for(send_stream.process.wait(), 10)
+        assert origin.get_health().state == "absent"
