@@ -8,9 +8,9 @@ import pytest
 from relaytree.node import process
 
 
-@pytest.mark.parametrize("has_second_signal", [False, True])
-def test_edge_exits_only_without_children_or_on_a_second_signal(has_second_signal):
-    state, signal_received = SimpleNamespace(child_count=3, now_s=0.0), asyncio.Event()
+@pytest.mark.parametrize("exit_cause", ["no_children", "second_signal", "no_progress"])
+def test_edge_waits_for_as_long_as_its_children_move(exit_cause):
+    state, signal_received = SimpleNamespace(child_count=12, now_s=0.0), asyncio.Event()
     node = SimpleNamespace(start_draining=lambda: None, count_child_subscriptions=lambda: state.child_count)
 
     async def advance_clock(duration_s):
@@ -20,14 +20,18 @@ def test_edge_exits_only_without_children_or_on_a_second_signal(has_second_signa
 
     async def stop_node():
         task = asyncio.create_task(process._drain_node(node, node.count_child_subscriptions, signal_received))
-        for child_count in (3, 1):
+        for child_count in range(12, 0, -1):
             state.child_count = child_count
-            await advance_clock(100)
+            await advance_clock(18)
             assert not task.done()
-        if has_second_signal:
+        if exit_cause == "second_signal":
             signal_received.set()
-        else:
+        elif exit_cause == "no_children":
             state.child_count = 0
+        else:
+            for child_count in (2, 1):  # A child that joins and leaves.
+                state.child_count = child_count
+                await advance_clock(1)
         await advance_clock(1)
         assert task.done() and task.exception() is None
 

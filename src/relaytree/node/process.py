@@ -3,6 +3,7 @@
 import asyncio
 import contextlib
 import gc
+import math
 import os
 import signal
 from collections.abc import Callable
@@ -25,6 +26,8 @@ from relaytree.runtime.logs import EventLog, configure_logging, flush_logs, reop
 # the collector would traverse the whole replay buffer every few seconds and find nothing.
 GC_THRESHOLD = 10_000
 DRAIN_POLL_INTERVAL_S = 0.05
+# A stopping node exits after this long without progress. It spans an election and the restart of a planner.
+DRAIN_STALL_TIMEOUT_S = 20.0
 
 _logger = structlog.get_logger()
 
@@ -88,7 +91,13 @@ async def serve_node(options: ProcessOptions, event_log: EventLog) -> None:
 async def _drain_node(node: NetworkNode, count_remaining: Callable[[], int], signal_received: asyncio.Event) -> None:
     node.start_draining()
     _logger.info("node_draining", child_subscription_count=node.count_child_subscriptions())
-    while count_remaining() and not signal_received.is_set():
+    loop, min_count, deadline_s = asyncio.get_running_loop(), math.inf, math.inf
+    while (remaining_count := count_remaining()) and not signal_received.is_set():
+        if remaining_count < min_count:  # A child that leaves and returns is no progress.
+            min_count, deadline_s = remaining_count, loop.time() + DRAIN_STALL_TIMEOUT_S
+        elif loop.time() >= deadline_s:
+            _logger.warning("node_drain_timed_out", remaining_count=remaining_count, timeout_s=DRAIN_STALL_TIMEOUT_S)
+            break
         await asyncio.sleep(DRAIN_POLL_INTERVAL_S)
     _logger.info("node_stopping", child_subscription_count=node.count_child_subscriptions())
 
