@@ -27,6 +27,7 @@ _ListenCallback = ctypes.CFUNCTYPE(
 
 class Option(enum.IntEnum):
     IS_RECEIVE_BLOCKING = 2
+    UNREAD_PACKET_COUNT = 20
     PASSPHRASE = 26
     STREAM_ID = 46
     IS_IPV6_ONLY = 54
@@ -98,6 +99,12 @@ class Library:
                 return size, not message_size or self._library.srt_getlasterror(None) != _NO_DATA_ERROR
             size += message_size
         return size, False
+
+    def has_unread_messages(self, connection: int) -> bool:
+        """After the end of a connection, libsrt still releases each of its messages when the latency has passed."""
+        count, size = ctypes.c_int(), ctypes.c_int(ctypes.sizeof(ctypes.c_int))
+        self._library.srt_getsockflag(connection, Option.UNREAD_PACKET_COUNT, ctypes.byref(count), ctypes.byref(size))
+        return count.value > 0
 
     def read_drop_count(self, connection: int) -> int:
         """Return the packets that no retransmission has recovered in time, or 0 if the connection has ended."""

@@ -17,7 +17,7 @@ from relaytree.node.ingest.publishing import PublishingService
 
 POLL_INTERVAL_S = 0.005
 _SRT_POLL_INTERVAL_S = 0.009  # Python reads each SRT connection, so only every second poll does.
-# Failed listeners are opened again, and those of a former origin closed, at this interval.
+# Failed listeners are opened again, groups follow their interfaces, and a former origin's close, at this interval.
 _UPDATE_INTERVAL_S = 1.0
 
 _logger = structlog.get_logger()
@@ -66,7 +66,7 @@ class InputListeners:
     def _update_listeners(self) -> None:
         self._urls = {channel: url for channel, url in self._urls.items() if self._publishing.is_origin(channel)}
         self._update_time_s = time.monotonic() + _UPDATE_INTERVAL_S
-        for channel in [channel for channel, item in self._inputs.items() if item.url != self._urls.get(channel)]:
+        for channel in [channel for channel, item in self._inputs.items() if self._is_outdated(channel, item)]:
             self._inputs.pop(channel).resources.close()
         for channel, url in self._urls.items():
             if channel not in self._inputs or self._inputs[channel].listener is None:
@@ -79,6 +79,25 @@ class InputListeners:
             self._reader = DatagramReader([listener.state for listener in udp_listeners])
         if self._timer is None and self._inputs:
             self._timer = self._loop.call_later(POLL_INTERVAL_S, self._poll_listeners)
+
+    def _is_outdated(self, channel: int, item: _Input) -> bool:
+        """Without an interface, a listener keeps its membership, which works again when a link comes back up."""
+        if item.url != self._urls.get(channel):
+            return True
+        if isinstance(item.listener, UdpListener):
+            try:
+                if item.listener.has_stale_membership():
+                    return True
+                self._publishing.monitor.get_input(channel, "main").listener_error = ""
+            except OSError as error:
+                self._report_failure(channel, item.url, error)
+        return False
+
+    def _report_failure(self, channel: int, url: str, error: OSError) -> None:
+        monitored = self._publishing.monitor.get_input(channel, "main")
+        if (message := f"cannot listen on {url}: {error}") != monitored.listener_error:
+            _logger.error("input_failed", channel=self._plan.directory.channels[channel].name, error=message)
+        monitored.listener_error = message
 
     def _open_input(self, channel: int, text: str) -> _Input:
         url, name, resources = parse_input_url(text), self._plan.directory.channels[channel].name, ExitStack()
@@ -93,9 +112,7 @@ class InputListeners:
             else:
                 listener = UdpListener(self._publishing, name, url)
         except OSError as error:
-            if (message := f"cannot listen on {text}: {error}") != monitored.listener_error:
-                _logger.error("input_failed", channel=name, error=message)
-            monitored.listener_error = message
+            self._report_failure(channel, text, error)
             return _Input(text, None, resources)
         _logger.info("input_opened", channel=name, url=text)
         monitored.listener_error = ""

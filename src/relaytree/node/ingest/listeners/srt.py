@@ -58,6 +58,7 @@ class _Connection:
     def __init__(self, srt_socket: int, session: Session, monitored: MonitoredInput) -> None:
         self._library, self._socket, self._session = load_library(), srt_socket, session
         self._buffer, self._drop_count = PictureBuffer(), 0
+        self.is_draining = False  # The caller has closed, and its last messages are not due yet.
         self._tracking = monitored.track_counts(self._get_counts)
         self._tracking.__enter__()
 
@@ -66,8 +67,10 @@ class _Connection:
         if self._session.task.done():
             return False
         size, is_ended = 0, False
-        if self._socket in ready_sockets:
-            size, is_ended = self._library.read_messages(self._socket, _MESSAGES_ADDRESS, MAX_POLL_BYTES)
+        if self._socket in ready_sockets or self.is_draining:
+            size, is_closed = self._library.read_messages(self._socket, _MESSAGES_ADDRESS, MAX_POLL_BYTES)
+            self.is_draining |= is_closed
+            is_ended = is_closed and not self._library.has_unread_messages(self._socket)
         self._push_messages(size, now_s)
         if is_ended:
             self._push_messages(0, math.inf)
@@ -100,16 +103,19 @@ class SrtListener:
         self._socket = self._library.open_listener(open_udp_socket(url), self._check_caller)
 
     def poll_connections(self, ready_sockets: set[int], now_s: float) -> None:
-        if self._socket in ready_sockets and (caller := self._library.accept_caller(self._socket)) is not None:
+        for connection in [item for item in self._connections if not item.poll_messages(ready_sockets, now_s)]:
+            self._connections.remove(connection)
+            connection.close()
+        # A caller that reconnects would replace its previous connection, whose last messages are due before its first.
+        if self._socket not in ready_sockets or any(item.is_draining for item in self._connections):
+            return
+        if (caller := self._library.accept_caller(self._socket)) is not None:
             srt_socket, address, stream_id = caller
             token, role = parse_stream_id(stream_id, self._channel_name)
             sender = Sender("srt", _format_address(address), token, now_s)
             session = Session(self._publishing, self._channel_name, role, sender)
             monitored = self._publishing.monitor.get_input(self._channel, role)
             self._connections.append(_Connection(srt_socket, session, monitored))
-        for connection in [item for item in self._connections if not item.poll_messages(ready_sockets, now_s)]:
-            self._connections.remove(connection)
-            connection.close()
 
     def close(self) -> None:
         for connection in self._connections:

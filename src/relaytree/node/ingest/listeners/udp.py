@@ -13,6 +13,7 @@ from relaytree.node.ingest.listeners.picture_buffer import PictureBuffer
 from relaytree.node.ingest.listeners.sessions import Session
 from relaytree.node.ingest.listeners.udp_sockets import (
     decode_socket_address,
+    find_group_interface,
     open_udp_socket,
     read_drop_count,
     restrict_sender,
@@ -26,7 +27,9 @@ REJECTION_PAUSE_S = 1.0
 class UdpListener:
     def __init__(self, publishing: PublishingService, channel_name: str, url: InputUrl) -> None:
         self._publishing, self._channel_name, self._url = publishing, channel_name, url
-        self._socket, self._order, self._buffer = open_udp_socket(url), DatagramOrder(), PictureBuffer()
+        self._interface_index = find_group_interface(url)
+        self._socket = open_udp_socket(url, self._interface_index)
+        self._order, self._buffer = DatagramOrder(), PictureBuffer()
         self.state = SocketInput(
             self._socket.fileno(), url.protocol == "rtp", self._order.address, self._buffer.address
         )
@@ -38,6 +41,10 @@ class UdpListener:
     def get_counts(self) -> dict[str, int]:
         rejected_count = self.state.rejected_count + read_drop_count(self._socket)
         return self._order.get_counts() | {"rejected_datagrams": rejected_count}
+
+    def has_stale_membership(self) -> bool:
+        """Return whether a silent input's group now belongs on another interface. Raise OSError if on none."""
+        return self._locked_number == UNLOCKED and find_group_interface(self._url) != self._interface_index
 
     def handle_event(self, chunk_size: int, session_number: int) -> None:
         """Take an event of `DatagramReader.read_sockets`."""
@@ -58,9 +65,9 @@ class UdpListener:
             self._idle_timer = loop.call_later(PUBLISHER_IDLE_TIMEOUT_S, self._session.end_stream)
         self._locked_number = number
         if number == UNLOCKED:
-            restrict_sender(self._socket, self._url.source)
+            restrict_sender(self._socket, self._interface_index, self._url.source)
             return
-        restrict_sender(self._socket, *decode_socket_address(bytes(self.state.sender)))
+        restrict_sender(self._socket, self._interface_index, *decode_socket_address(bytes(self.state.sender)))
         if number != self._session_number:  # Its publisher replaces that of the previous session.
             self._session_number, self._session, self._restart_time_s = number, None, -math.inf
         elif self._idle_timer is not None:

@@ -6,30 +6,41 @@ import struct
 from ipaddress import ip_address
 
 from relaytree.model.input_urls import InputUrl, IpAddress
+from relaytree.node.ingest.listeners.routes import find_route_interface
 
 # A keyframe of an encoder that does not pace arrives at once. The kernel limits this to net.core.rmem_max.
 RECEIVE_BUFFER_BYTES = 4 << 20
 
-_SO_ATTACH_FILTER, _SO_MEMINFO, _MCAST_JOIN_SOURCE_GROUP = 26, 55, 46
+_SO_ATTACH_FILTER, _SO_MEMINFO, _MCAST_JOIN_SOURCE_GROUP, _IP_MULTICAST_ALL = 26, 55, 46, 49
 _DROP_COUNT = struct.Struct("=32xI")  # SK_MEMINFO_DROPS
 _GROUP_SOURCE_REQUEST = struct.Struct("=I4x128s128s")
 # Classic BPF. Offset 0 is the UDP header.
 _INSTRUCTION = struct.Struct("=HBBI")
 _LOAD_WORD, _LOAD_HALF_WORD, _JUMP_IF_EQUAL, _RETURN = 0x20, 0x28, 0x15, 0x06
 _IP_HEADER_OFFSET = (1 << 32) - 0x10_0000
+_INTERFACE_INDEX_OFFSET = (1 << 32) - 0x1000 + 8  # SKF_AD_OFF + SKF_AD_IFINDEX
 _SOURCE_ADDRESS_OFFSETS = {4: 12, 6: 8}
 
 
-def open_udp_socket(url: InputUrl) -> socket.socket:
-    udp_socket = _create_socket(url.host)
+def find_group_interface(url: InputUrl) -> int | None:
+    """Return the index of the interface on which routers now deliver the group of `url`. None: it has no group."""
+    if not url.host.is_multicast:
+        return None
+    assert url.source is not None
+    return socket.if_nametoindex(url.interface) if url.interface else find_route_interface(url.source)
+
+
+def open_udp_socket(url: InputUrl, interface_index: int | None = None) -> socket.socket:
+    """`interface_index` is the result of `find_group_interface`."""
+    udp_socket = socket.socket(socket.AF_INET if url.host.version == 4 else socket.AF_INET6, socket.SOCK_DGRAM)
     try:
         udp_socket.setsockopt(socket.SOL_SOCKET, socket.SO_RCVBUF, RECEIVE_BUFFER_BYTES)
         udp_socket.setsockopt(socket.SOL_SOCKET, socket.SO_REUSEADDR, url.host.is_multicast)
         if url.host.version == 6:
             udp_socket.setsockopt(socket.IPPROTO_IPV6, socket.IPV6_V6ONLY, True)
-        restrict_sender(udp_socket, url.source)
-        if url.host.is_multicast:
-            _join_group(udp_socket, url)
+        restrict_sender(udp_socket, interface_index, url.source)
+        if interface_index is not None:
+            _join_group(udp_socket, url, interface_index)
         else:
             udp_socket.bind((str(url.host), url.port))
     except OSError:
@@ -38,9 +49,14 @@ def open_udp_socket(url: InputUrl) -> socket.socket:
     return udp_socket
 
 
-def restrict_sender(udp_socket: socket.socket, address: IpAddress | None, port: int | None = None) -> None:
-    """Accept datagrams only from `address` and `port`. None permits any."""
+def restrict_sender(
+    udp_socket: socket.socket, interface_index: int | None, address: IpAddress | None, port: int | None = None
+) -> None:
+    """Accept datagrams only from that interface, `address` and `port`. None permits any."""
     comparisons = [] if port is None else [(_LOAD_HALF_WORD, 0, port)]
+    # An IPv6 membership admits its group from every interface, whatever IPV6_MULTICAST_ALL is.
+    if interface_index is not None and udp_socket.family == socket.AF_INET6:
+        comparisons.append((_LOAD_WORD, _INTERFACE_INDEX_OFFSET, interface_index))
     if address is not None:
         offset = _IP_HEADER_OFFSET + _SOURCE_ADDRESS_OFFSETS[address.version]
         words = struct.iter_unpack("!I", address.packed)
@@ -71,28 +87,12 @@ def _encode_socket_address(address: IpAddress) -> bytes:
     return struct.pack("H6x", socket.AF_INET6) + address.packed
 
 
-def _create_socket(address: IpAddress) -> socket.socket:
-    return socket.socket(socket.AF_INET if address.version == 4 else socket.AF_INET6, socket.SOCK_DGRAM)
-
-
-def _join_group(udp_socket: socket.socket, url: InputUrl) -> None:
+def _join_group(udp_socket: socket.socket, url: InputUrl, index: int) -> None:
     """The join names the source, which IGMPv3 and MLDv2 routers use, and older ones ignore."""
     assert url.source is not None
-    index = socket.if_nametoindex(url.interface or _find_interface_name(url.source, url.port))
+    if url.host.version == 4:  # By default, a socket also gets its group from the interfaces of other memberships.
+        udp_socket.setsockopt(socket.IPPROTO_IP, _IP_MULTICAST_ALL, False)
     udp_socket.bind((str(url.host), url.port) if url.host.version == 4 else (str(url.host), url.port, 0, index))
     request = _GROUP_SOURCE_REQUEST.pack(index, _encode_socket_address(url.host), _encode_socket_address(url.source))
     level = socket.IPPROTO_IP if url.host.version == 4 else socket.IPPROTO_IPV6
     udp_socket.setsockopt(level, _MCAST_JOIN_SOURCE_GROUP, request)
-
-
-def _find_interface_name(source: IpAddress, port: int) -> str:
-    """Return the interface of the route to `source`, on which routers deliver its groups."""
-    import psutil  # No other part of a node requires it.
-
-    with _create_socket(source) as probe:
-        probe.connect((str(source), port))  # It sends nothing.
-        local_address = probe.getsockname()[0].partition("%")[0]
-    for name, entries in psutil.net_if_addrs().items():
-        if any(entry.address.partition("%")[0] == local_address for entry in entries):
-            return name.partition(":")[0]
-    raise OSError(f"no interface has the address {local_address}, which routes to the source; set ?interface=NAME")
