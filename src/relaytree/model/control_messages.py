@@ -143,6 +143,7 @@ class FrontendState(_Message):
     receipts: list[EpochReceipt] = []  # In a connection's first message: the latest `MAX_RECEIPT_COUNT`.
     requires_epochs: bool = False  # The leader is silent, so this planner sends saved epochs even as a follower.
     has_node_contact: bool = True  # A node has just sent a message. Without an epoch, `connections` omits that node.
+    topology_epoch: Counter = 0  # The topology of this epoch, and of each later one, has every index in `reports`.
 
 
 class StartRequest(_Message):

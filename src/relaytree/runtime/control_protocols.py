@@ -14,7 +14,7 @@ NODE_PROTOCOL: MessageProtocol[NodeMessage, MessageToNode] = MessageProtocol(
     max_server_message_bytes=32 << 20,
 )
 FRONTEND_PROTOCOL: MessageProtocol[FrontendMessage, PlannerMessage] = MessageProtocol(
-    name="frontend-control/2",
+    name="frontend-control/3",
     client_roles=frozenset({"frontend"}),
     client_decoder=msgspec.msgpack.Decoder(FrontendMessage),
     server_decoder=msgspec.msgpack.Decoder(PlannerMessage),

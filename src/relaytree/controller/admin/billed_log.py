@@ -25,6 +25,7 @@ from relaytree.controller.admin.timeline.changes import has_changes, list_epoch_
 from relaytree.controller.admin.timeline.entry import ChangeKind, TimelineEntry
 from relaytree.controller.admin.timeline.store import SavedTimeline, Timeline, decode_entries, encode_entries
 from relaytree.controller.admin.usage_history import PeakDemand
+from relaytree.controller.lifecycle import supervise_tasks
 from relaytree.controller.planner.replica import PlannerReplica
 from relaytree.controller.report_table import DemandRows
 from relaytree.controller.timing import FRONTEND_SILENCE_TIMEOUT_S
@@ -104,8 +105,7 @@ class BilledLog:
         self._log = log
         async with asyncio.TaskGroup() as tasks:
             tasks.create_task(self._replica.run(self))
-            tasks.create_task(self._sample_demand())
-            tasks.create_task(self._timeline.compress_entries())
+            tasks.create_task(supervise_tasks(self._sample_demand, self._timeline.compress_entries))
 
     async def propose(self, epoch: int, payload: bytes) -> object | None:
         shares, self._unsaved_shares = self._unsaved_shares, None

@@ -26,6 +26,7 @@ from relaytree.controller.admin.problems import Finding, Health, ProblemKind, Pr
 from relaytree.controller.admin.timeline.changes import list_publisher_changes, list_replaced_publishers
 from relaytree.controller.admin.timeline.downstream import DownstreamSites
 from relaytree.controller.admin.timeline.entry import create_node_scope
+from relaytree.controller.lifecycle import supervise_tasks
 from relaytree.controller.planner.replica import PlannerReplica
 from relaytree.controller.report_table import compute_current_demand
 from relaytree.model.control_messages import REPORT_INTERVAL_S, SequencedReport
@@ -99,7 +100,7 @@ class HealthMonitor:
 
     async def run(self) -> None:
         self._replica.handle_origin_report = self._handle_origin_report
-        await asyncio.gather(self._sample_health(), self._sample_demand(), self._save_problems())
+        await supervise_tasks(self._sample_health, self._sample_demand, self._save_problems)
 
     def evaluate_health(self) -> Health:
         plan, reports = self._replica.saved.plan, self._replica.get_sequenced_reports()

@@ -20,6 +20,7 @@ from relaytree.controller.admin.problems import Health, ProblemTable
 from relaytree.controller.admin.timeline.query import read_timeline
 from relaytree.controller.dashboard import problem_view, view
 from relaytree.controller.dashboard.history import History
+from relaytree.controller.lifecycle import supervise_tasks
 from relaytree.controller.planner.replica import RECOVERING_MESSAGE, PlannerReplica
 from relaytree.controller.planner.worker import WorkerState
 from relaytree.controller.planner.worker_process import WorkerError, start_worker
@@ -68,7 +69,7 @@ class Dashboard:
         server.add_route("GET", "/dashboard/panels", "admin", self._get_panels)
 
     async def run(self) -> None:
-        await asyncio.gather(self._record_history(), self._update_lower_bound())
+        await supervise_tasks(self._record_history, self._update_lower_bound)
 
     async def _record_history(self) -> None:
         while True:

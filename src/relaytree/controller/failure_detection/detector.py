@@ -250,14 +250,18 @@ class FailureDetector:
             self.advance_probes(now_s)
             self.set_lost(lost_nodes, lost_trunks)
         else:
-            for probes in (self._probe_rounds, self._pending_site_pings, self._return_pings, self._return_probes):
-                probes.clear()
-            self._partitions.clear_verdicts()
-            self.crash_checks.check_nodes(frozenset(), now_s)
-            self._detour_checks.clear()
-            self._failover_checks.clear()
-            self._check_probes.clear()
-            self._check_probe_rounds.clear()
+            self.discard_probes(now_s)
+
+    def discard_probes(self, now_s: float) -> None:
+        """Call this before a `set_topology` that removes indexes, which a running probe may have."""
+        for probes in (self._probe_rounds, self._pending_site_pings, self._return_pings, self._return_probes):
+            probes.clear()
+        self._partitions.clear_verdicts()
+        self.crash_checks.check_nodes(frozenset(), now_s)
+        self._detour_checks.clear()
+        self._failover_checks.clear()
+        self._check_probes.clear()
+        self._check_probe_rounds.clear()
 
     def advance_probes(self, now_s: float) -> None:
         """Evaluate complete probes and start new ones."""

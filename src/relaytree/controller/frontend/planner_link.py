@@ -61,6 +61,7 @@ class PlannerLink:
         self.connection: MessageConnection[PlannerMessage] | None = None
         self.pending = FrontendState(0)
         self.has_node_contact = self._requires_epochs = False
+        self.topology_epoch = 0  # As in `FrontendState`.
         self._connect, self._listener, self._clock = connect, listener, clock
         self._is_leader = False
         self._last_message_time_s = self._next_heartbeat_time_s = 0.0
@@ -113,7 +114,7 @@ class PlannerLink:
             state.reports, *other_batches = _split_reports(state.reports)
             for message in (state, *(FrontendState(0, reports=reports) for reports in other_batches)):
                 message.epoch, message.requires_epochs = self._listener.get_epoch(), self._requires_epochs
-                message.has_node_contact = self.has_node_contact
+                message.has_node_contact, message.topology_epoch = self.has_node_contact, self.topology_epoch
                 self.connection.send(message)
 
     async def _run_connection(self) -> None:

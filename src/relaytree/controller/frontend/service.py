@@ -305,6 +305,8 @@ class Frontend:
         self.confirmations.handle_epoch()
         self.distributor.skip = last_chunk.skip or EpochSkip()
         if delta.is_snapshot and (builder := self.distributor.builder) is not None:
+            for link in self.links:
+                link.topology_epoch = delta.epoch
             for name, session in list(self._sessions.items()):
                 if session.node not in (None, builder.node_indexes.get(name)):
                     self._remove_session(session)

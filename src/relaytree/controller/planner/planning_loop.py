@@ -66,6 +66,7 @@ class PlanningLoop:
     ) -> None:
         self._event_log = event_log
         self.reports = ReportTable()  # The whole state of every node that this replica has heard from.
+        self.report_topology_epoch = 0  # The highest `FrontendState.topology_epoch` of `reports`.
         self.credentials: tuple[Credential, ...] = ()  # The latest that were saved, also in an epoch that is lost.
         self.signed_credentials: SignedCredentials | None = None
         self.handle_new_credentials: Callable[[], None] = lambda: None
@@ -96,6 +97,11 @@ class PlanningLoop:
     @property
     def is_worker_ready(self) -> bool:
         return self._is_worker_initialized and self._worker is not None and not self._worker.is_stalled
+
+    @property
+    def are_reports_ahead(self) -> bool:
+        """Whether `reports` may have indexes that the saved topology lacks, because this replica's log is behind."""
+        return self.report_topology_epoch > self._saved.epoch
 
     def add_report(self, report: SequencedReport) -> bool:
         """Take `report` unless it is a duplicate or outdated; return whether it was taken."""
@@ -289,7 +295,8 @@ class PlanningLoop:
             if has_engine:
                 rebuild_time_s = time.monotonic() + FOLLOWER_REBUILD_DELAY_S
             if entries := await self._saved.get_entries_after(worker_epoch):
-                reports = self._new_reports.take_batch(time.monotonic()) if has_engine else None
+                can_take_reports = has_engine and not self.are_reports_ahead
+                reports = self._new_reports.take_batch(time.monotonic()) if can_take_reports else None
                 has_engine = await worker.call(WorkerState.apply_entries, [entry.data for entry in entries], reports)
                 worker_epoch = entries[-1].epoch
             elif self._may_start_engine and not self._is_saving_direct_epoch and worker_epoch == self._saved.epoch:
@@ -314,9 +321,13 @@ class PlanningLoop:
 
     def _has_all_reports(self) -> bool:
         plan = self._saved.plan
-        return plan is not None and all(
-            index in self.reports.reports or index in plan.lost_nodes or node.is_removed
-            for index, node in enumerate(plan.topology.nodes)
+        return (
+            plan is not None
+            and not self.are_reports_ahead
+            and all(
+                index in self.reports.reports or index in plan.lost_nodes or node.is_removed
+                for index, node in enumerate(plan.topology.nodes)
+            )
         )
 
     async def _start_engine(self, worker: WorkerProcess) -> None:

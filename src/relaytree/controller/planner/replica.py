@@ -99,7 +99,12 @@ class PlannerReplica:
         return {node: report.state for node, report in self.get_sequenced_reports().items()}
 
     def get_sequenced_reports(self) -> dict[int, SequencedReport]:
-        """Return the reports with their viewer counts, except the last ones of nodes that `apply` has removed."""
+        """Return the reports with their viewer counts, except the last ones of nodes that `apply` has removed.
+
+        The saved topology has each of their indexes. A replica that lacks the frontends' topology returns none.
+        """
+        if self.planning.are_reports_ahead:
+            return {}
         nodes = self.saved.plan.topology.nodes if self.saved.plan else ()
         removed_nodes = {index for index, node in enumerate(nodes) if node.is_removed}
         return {node: report for node, report in self.planning.reports.reports.items() if node not in removed_nodes}
@@ -141,6 +146,7 @@ class PlannerReplica:
         await self.saved.load_snapshot(SavedEntry(epoch, epoch_hash, data))
         if self.saved.skip != previous_skip:
             self._detector.set_lost(frozenset(), frozenset())  # `previous_plan` may be a lost one, from an old disk.
+            self._detector.discard_probes(self._clock.get_time_s())
             self.planning.handle_skip()
         self._handle_saved_epoch(previous_plan)
 
@@ -198,6 +204,8 @@ class PlannerReplica:
         if state.credentials:
             self.planning.add_credentials(state.credentials)
         self.router.handle_frontend_state(name, state, self._clock.get_time_s())
+        if state.reports:
+            self.planning.report_topology_epoch = max(self.planning.report_topology_epoch, state.topology_epoch)
         for forwarded_report in filterfalse(self.planning.reports.is_outdated, state.reports):
             report = _report_decoder.decode(forwarded_report.data)
             previous = self.planning.reports.reports.get(report.state.node)

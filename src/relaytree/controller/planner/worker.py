@@ -85,6 +85,8 @@ class WorkerState:
         deltas = list(map(decode_delta, entries))
         for delta in deltas:
             self.plan = apply_delta(self.plan, delta, overwrite_routes=True)
+        if self.engine is not None and any(delta.is_snapshot for delta in deltas):
+            self.stop_engine()  # `reports` may have indexes that its topology lacks.
         if self.engine is not None and self.plan is not None:
             self._feed_reports(self.engine, reports)
             self.engine.set_unix_time_offset(time.time() - time.monotonic())

@@ -15,6 +15,7 @@ from typing import Any, TypeVar
 import psutil
 
 from relaytree.controller.clock import StallAwareClock
+from relaytree.controller.lifecycle import supervise_tasks
 from relaytree.controller.timing import TICK_INTERVAL_S, WORKER_KILL_TIMEOUT_S, WORKER_STALL_TIMEOUT_S
 from relaytree.model.errors import OperationError
 
@@ -98,7 +99,7 @@ async def start_worker() -> AsyncIterator[WorkerProcess]:
                 env=os.environ | {"PYTHONPATH": os.pathsep.join(sys.path)},
             )
         worker = WorkerProcess(process, connection, thread)
-        monitor = asyncio.create_task(worker.monitor_progress())
+        monitor = asyncio.create_task(supervise_tasks(worker.monitor_progress))
         try:
             yield worker
         finally:
