@@ -31,11 +31,23 @@ class Rendition(msgspec.Struct, frozen=True, array_like=True, gc=False):
     mean_kbps: int
 
 
+class AudioTrack(msgspec.Struct, frozen=True, array_like=True, gc=False):
+    """The audio of a segment's fMP4. A later stamp with the same `version` can only supply a missing `header`."""
+
+    version: int
+    pid: int
+    header: bytes | None  # The start of a frame. Empty without audio, and None before a timeline's first audio frame.
+
+
+NO_AUDIO_TRACK = AudioTrack(0, 0, b"")
+
+
 class Stamp(msgspec.Struct, frozen=True, array_like=True, omit_defaults=True):
     segment_index: int
     part_index: int
     discontinuity_index: int
     time_us: int  # A Unix time that advances with the media, within one `discontinuity_index`.
+    audio: AudioTrack | None = None  # In a later part, only if the segment's first stamp lacked the header.
     # The remaining fields are set only in the first part of a segment.
     target_duration_s: int = 0
     part_target_us: int = 0
@@ -48,7 +60,8 @@ _decoder = msgspec.msgpack.Decoder(Stamp)
 
 def encode_stamp(stamp: Stamp) -> bytes:
     """Return the suffix of the payload."""
-    data = msgspec.msgpack.encode(stamp if not stamp.part_index else msgspec.structs.astuple(stamp)[:4])
+    fields = msgspec.structs.astuple(stamp)[: 5 if stamp.audio else 4] if stamp.part_index else stamp
+    data = msgspec.msgpack.encode(fields)
     return data + len(data).to_bytes(_SIZE_BYTES)
 
 

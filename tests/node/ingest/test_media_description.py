@@ -30,14 +30,14 @@ def read_first_keyframe(path):
 )
 def test_description_has_the_encoders_settings(tmp_path, options, size, expected_codecs):
     path = sources.encode_clip(tmp_path / "clip.ts", 0.4, options, "{}x{}".format(*size if all(size) else (64, 64)))
-    assert describe_keyframe(read_first_keyframe(path)) == (expected_codecs, *size)
+    assert describe_keyframe(read_first_keyframe(path))[:3] == (expected_codecs, *size)
 
 
 def test_damaged_sps_gives_no_error(tmp_path):
     keyframe = read_first_keyframe(sources.encode_clip(tmp_path / "clip.ts", 0.2))
     start = keyframe.index(b"\0\0\1\x67") + 4
     descriptions = {
-        describe_keyframe(keyframe[:offset] + bytes([value]) + keyframe[offset + 1 :])
+        describe_keyframe(keyframe[:offset] + bytes([value]) + keyframe[offset + 1 :])[:3]
         for offset in range(start, start + 12)
         for value in range(0, 256, 5)
     }

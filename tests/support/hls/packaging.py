@@ -48,6 +48,8 @@ class Origin:
         payload = (
             payload or TABLES * picture.is_keyframe + create_packet(0x100, 0, len(frames).to_bytes(4)) * packet_count
         )
+        if picture.timestamp_s is None:
+            self.numberings[channel].audio.add_payload(payload)
         stamp = (
             b""
             if picture.timestamp_s is None

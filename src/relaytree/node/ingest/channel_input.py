@@ -236,10 +236,11 @@ class ChannelInput:
     def _publish_frame(self, publisher: Publisher, frame: Frame, preceding_bytes: int, now_s: float) -> Refusal | None:
         source = publisher.source
         payload, flags, source.arrival_time_s, time_us, timestamp_s = frame
-        if timestamp_s is not None and (
-            stamp := self._numbering.stamp_picture(
-                publisher, payload, flags != 0, timestamp_s, time_us, preceding_bytes
-            )
+        if timestamp_s is None:
+            if publisher.is_transport_stream:
+                self._numbering.audio.add_payload(payload)
+        elif stamp := self._numbering.stamp_picture(
+            publisher, payload, flags != 0, timestamp_s, time_us, preceding_bytes
         ):
             payload, flags = payload + stamp, flags | STAMPED_FLAG
             self._unmetered_bytes += len(stamp)

@@ -13,6 +13,7 @@ from dataclasses import dataclass, field
 from typing import NamedTuple
 
 from relaytree.model.node_plan import NodePlan
+from relaytree.node.ingest.audio_headers import AudioTracker
 from relaytree.node.ingest.media_description import MediaDescription, describe_keyframe
 from relaytree.node.stamps import LONG_PART_TARGET_US, SHORT_PART_TARGET_US, Rendition, Stamp, encode_stamp
 
@@ -84,6 +85,7 @@ class SegmentNumbering:
 
     def __init__(self, plan: NodePlan, channel: int, programs: dict[str, Program]) -> None:
         self._plan, self._channel, self._programs = plan, channel, programs
+        self.audio = AudioTracker()  # It also needs the frames without a decoding time.
         self._program = Program()
         self._timeline: _Timeline | None = None
         self._publisher: object = None
@@ -113,13 +115,18 @@ class SegmentNumbering:
         if is_continuous:
             self._position_s += step_s
             if self._position_s + step_s < self._due_position_s and not is_keyframe:
+                self.audio.add_payload(payload)
                 return b""
             self._step_s, self._max_step_s = step_s, max(_MIN_JUMP_S, 2 * step_s)
         elif not is_keyframe and publisher is not self._publisher:
             return b""
         if is_keyframe:
             self._description = describe_keyframe(payload)
+            self.audio.select_stream(*self._description.audio_stream)
             is_continuous = is_continuous and not self._should_follow_program(time_us)
+        if not is_continuous:
+            self.audio.reset_format()
+        self.audio.add_payload(payload)
         if not is_continuous:
             is_discontinuity = self._enter_timeline(publisher, time_us, is_keyframe)
             return self._start_segment(is_keyframe, is_discontinuity, time_us, total_bytes)
@@ -134,7 +141,7 @@ class SegmentNumbering:
         if self._position_s + step_s <= self._part_position_s + self._part_target_us / 1e6:
             return b""
         self._part_index += 1
-        return encode_stamp(Stamp(*self._start_part()))
+        return encode_stamp(Stamp(*self._start_part(), self.audio.start_part()))
 
     def _enter_timeline(self, publisher: object, time_us: int, is_keyframe: bool) -> bool:
         """Join the program's timeline if the timestamp fits it, or else start one. Return whether it has changed."""
@@ -233,9 +240,10 @@ class SegmentNumbering:
         self._segment_index, self._part_index, self._segment_position_s = index, 0, position_s
         self._is_independent, self._segment_start_bytes = is_keyframe, total_bytes
         program.last_segment_index = max(program.last_segment_index, index)
-        program.renditions[self._channel] = Rendition(self._channel, *self._description, *self._find_rates()), time_us
+        rendition = Rendition(self._channel, *self._description[:3], *self._find_rates())
+        program.renditions[self._channel] = rendition, time_us
         details = self._target_duration_s, self._part_target_us, is_discontinuity, program.list_renditions(time_us)
-        return encode_stamp(Stamp(*self._start_part(), *details))
+        return encode_stamp(Stamp(*self._start_part(), self.audio.start_segment(), *details))
 
     def _start_part(self) -> tuple[int, int, int, int]:
         """Return the first fields of its stamp."""

@@ -21,6 +21,7 @@ class MediaDescription(NamedTuple):
     codecs: str  # Empty if any is unknown, because a player takes the list for complete.
     width: int
     height: int
+    audio_stream: tuple[int, int] = (0, 0)  # The PID and the stream_type of the first one.
 
 
 class _BitReader:
@@ -119,13 +120,15 @@ def describe_keyframe(payload: bytes) -> MediaDescription:
             break
         programs.add_packet(table, packet, 0.0)
     streams = programs.media_streams
-    codecs = [_AUDIO_CODECS.get(stream.codec, "") for stream in streams if stream.kind is StreamKind.AUDIO]
+    audio_streams = [(stream.pid, stream.codec) for stream in streams if stream.kind is StreamKind.AUDIO]
+    codecs = [_AUDIO_CODECS.get(stream_type, "") for _, stream_type in audio_streams]
     video = MediaDescription("", 0, 0)
     if streams and streams[0].is_video:
         headers = b"".join(get_payload(packet) for packet in packets if read_pid(packet) == streams[0].pid)
         video = _describe_video(streams[0].codec, headers)
         codecs.insert(0, video.codecs)
-    return video._replace(codecs=",".join(dict.fromkeys(codecs)) if all(codecs) else "")
+    codecs_text = ",".join(dict.fromkeys(codecs)) if all(codecs) else ""
+    return MediaDescription(codecs_text, video.width, video.height, *audio_streams[:1])
 
 
 def _describe_video(stream_type: int, headers: bytes) -> MediaDescription:

@@ -1,13 +1,17 @@
 """Real MPEG-TS through an origin's numbering and an edge's packager to fMP4, which ffmpeg decodes."""
 
 import itertools
+import random
 import re
 import shutil
 import subprocess
+import sys
 
 import pytest
 
-from relaytree.node.ingest.mpegts_packets import read_pid, split_packets
+from relaytree.node.ingest.mpegts_packets import create_packet, is_unit_start, read_pid, split_packets
+from relaytree.node.ingest.mpegts_tables import _compute_crc
+from relaytree.node.output.hls import fmp4, fmp4_muxer
 from relaytree.runtime.http import HttpError
 from tests.support.hls import sources
 from tests.support.hls.clients import check_recordings, parse_playlist
@@ -16,7 +20,7 @@ from tests.support.hls.packaging import Origin, create_packager, read_resource, 
 pytestmark = pytest.mark.skipif(shutil.which("ffmpeg") is None, reason="ffmpeg is not installed")
 
 PLAYLIST_NAME = "media-fmp4.m3u8"
-AUDIO_PID = 0x101
+AUDIO_PID, PMT_PID = 0x101, 0x1000
 
 
 def decode_frames(data: bytes, kind: str, is_adts: bool = False) -> list[tuple[int, str]]:
@@ -110,3 +114,121 @@ def test_media_that_cannot_be_converted_is_refused_and_stays_available_as_mpegts
             read_resource(packager, name)
         assert error.value.status == 404 and message in error.value.message
     assert read_resource(packager, segment.uri.replace("m4s", "ts"))
+
+
+def list_complete_segments(recording) -> dict:
+    segments = (segment for _, text in recording.playlists for segment in parse_playlist(text).segments)
+    return {segment.uri: segment for segment in segments if segment.uri}
+
+
+def read_segment(recording, segment) -> bytes:
+    return recording.media[segment.init_section.uri] + recording.media[segment.uri]
+
+
+def count_audio_channels(data: bytes) -> list[int]:
+    """Return the number of channels of each decoded audio frame."""
+    command = "ffprobe -v error -select_streams a -show_entries frame=channels -of csv=p=0 -"
+    result = subprocess.run(command.split(), input=data, capture_output=True, check=True)
+    assert not result.stderr
+    return [int(line.strip(b",")) for line in result.stdout.split()]
+
+
+@pytest.mark.parametrize(
+    ("audio_options", "expected_channel_count"),
+    [
+        (("silent", "-ac 2", "-ac 2"), 2),
+        (("-ac 2", "silent", "-ac 2"), 2),
+        (("-ac 2", "-ac 6", "-ac 6"), 6),
+        (("-ac 1 -ar 44100", "-ac 2", "-ac 1 -ar 32000"), 1),
+        (("-c:a ac3 -ac 6", "-c:a ac3 -ac 2", "-c:a ac3 -ac 2"), 2),
+    ],
+)
+def test_edges_that_join_at_any_time_serve_the_same_bytes(tmp_path, audio_options, expected_channel_count):
+    chunks = []
+    for index, (options, duration_s) in enumerate(zip(audio_options, (4, 6, 14), strict=True)):
+        timing = f"-ar 48000 -bf 0 -output_ts_offset {(1, 5, 11)[index]}"
+        all_options = f"{sources.VIDEO_OPTIONS} {timing} {options.replace('silent', '')}"
+        packets = split_packets(sources.encode_clip(tmp_path / f"{index}.ts", duration_s, all_options).read_bytes())
+        chunks += [packet for packet in packets if options != "silent" or read_pid(packet) != AUDIO_PID]
+    (clip_path := tmp_path / "clip.ts").write_bytes(b"".join(chunks))
+    frames = Origin().publish_clip(clip_path)
+    starts = [0, *random.Random(1).sample(range(len(frames) // 2), 4)]
+    recordings = [record_edge(frames[start:], playlist_name=PLAYLIST_NAME) for start in starts]
+    assert len(set(check_recordings(*recordings).values())) == 1
+    expected_segments = list_complete_segments(recordings[0])
+    for recording in recordings:
+        segments = list(list_complete_segments(recording).values())
+        for segment in segments:
+            assert read_segment(recording, segment) == read_segment(recordings[0], expected_segments[segment.uri])
+        channel_counts = count_audio_channels(read_segment(recording, segments[-1]))
+        assert len(channel_counts) > 50 and set(channel_counts) == {expected_channel_count}
+    for segment in expected_segments.values():
+        count_audio_channels(read_segment(recordings[0], segment))
+
+
+def test_audio_whose_frames_do_not_begin_pes_packets_is_found(tmp_path):
+    clip_path = sources.encode_clip(tmp_path / "clip.ts", 9, f"{sources.VIDEO_OPTIONS} -pes_payload_size 0")
+    clip_path.write_bytes(b"".join(map(shift_audio_frame, split_packets(clip_path.read_bytes()))))
+    recording = record_edge(Origin().publish_clip(clip_path), playlist_name=PLAYLIST_NAME)
+    for segment in list_complete_segments(recording).values():
+        assert len(decode_frames(read_segment(recording, segment), "a")) > 50
+
+
+def shift_audio_frame(packet: bytes) -> bytes:
+    """If `packet` begins a PES packet of audio, insert a byte before its first frame."""
+    if read_pid(packet) != AUDIO_PID or not is_unit_start(packet):
+        return packet
+    payload = packet[packet.index(b"\0\0\1\xc0") :]
+    payload = payload[:4] + (int.from_bytes(payload[4:6]) + 1).to_bytes(2) + payload[6:14] + b"\0" + payload[14:]
+    return create_packet(AUDIO_PID, 0, payload[:100], True) + create_packet(AUDIO_PID, 0, payload[100:])
+
+
+def replace_pmt_entry(packet: bytes, old_entry: bytes, new_entry: bytes) -> bytes:
+    if read_pid(packet) != PMT_PID:
+        return packet
+    body = packet[8 : 4 + (int.from_bytes(packet[6:8]) & 0xFFF)].replace(old_entry, new_entry)
+    assert new_entry in body
+    section = b"\2" + (0xB000 | len(body) + 4).to_bytes(2) + body
+    return (packet[:5] + section + _compute_crc(section)).ljust(len(packet), b"\xff")
+
+
+def test_audio_stream_without_a_decoder_is_left_out(tmp_path):
+    clip_path = sources.encode_clip(tmp_path / "clip.ts", 9, f"{sources.HEVC_OPTIONS} -map 0 -map 1 -map 1")
+    # The first audio stream becomes AC-4, with DVB's extension descriptor.
+    entries = b"\x0f\xe1\x01\xf0\x00", b"\x06\xe1\x01\xf0\x04\x7f\x02\x15\x00"
+    packets = split_packets(clip_path.read_bytes())
+    for old, new in (b"\xff\xf1", b"\xac\x40"), (b"\0\0\1\xc0", b"\0\0\1\xbd"):  # The sync word and the stream_id.
+        packets = [packet.replace(old, new) if read_pid(packet) == AUDIO_PID else packet for packet in packets]
+    clip_path.write_bytes(b"".join(replace_pmt_entry(packet, *entries) for packet in packets))
+    recording = record_edge(Origin().publish_clip(clip_path), playlist_name=PLAYLIST_NAME)
+    data = join_segments(recording)
+    assert len(decode_frames(data, "v")) > 190 and len(decode_frames(data, "a")) > 300
+
+
+def test_parts_after_a_timestamp_jump_inside_a_gop_are_served(tmp_path):
+    frames = sources.split_clip(sources.encode_clip(tmp_path / "clip.ts", 12))
+    (clip_path := tmp_path / "clip.ts").write_bytes(b"".join(frame.payload for frame in frames[:160] + frames[190:]))
+    recording = record_edge(Origin().publish_clip(clip_path), playlist_name=PLAYLIST_NAME)
+    assert len(set(check_recordings(recording).values())) == 2 and None not in recording.media.values()
+
+
+@pytest.mark.parametrize(("target", "name"), [(fmp4, "Muxer"), (fmp4_muxer.Muxer, "create_fragment")])
+def test_any_exception_of_the_muxer_fails_one_resource_once(tmp_path, monkeypatch, target, name):
+    def raise_error(*arguments):
+        calls.append(arguments)
+        raise KeyError("unexpected")
+
+    calls, packager = [], create_packager()
+    for frame in Origin().publish_clip(sources.encode_clip(tmp_path / "clip.ts", 7)):
+        packager.write_frame(frame)
+    monkeypatch.setattr(target, name, raise_error)
+    segment = parse_playlist(read_resource(packager, PLAYLIST_NAME).decode()).segments[0]
+    for _ in range(3):
+        with pytest.raises(HttpError, match="cannot be converted to MP4: KeyError"):
+            read_resource(packager, segment.uri)
+    assert len(calls) == 1
+
+
+def test_node_imports_the_muxer_before_its_first_request():
+    script = "import sys, relaytree.node.server; sys.exit('av' not in sys.modules)"
+    subprocess.run([sys.executable, "-c", script], check=True)

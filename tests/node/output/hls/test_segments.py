@@ -198,3 +198,19 @@ def test_retention_is_bounded_by_time_and_by_size(monkeypatch, max_bytes, expect
     assert read_resource(packager, f"{open_index - expected_count}.ts")
     with pytest.raises(HttpError, match="404"):
         read_resource(packager, f"{open_index - expected_count - 1}.ts")
+
+
+def test_exception_in_a_window_fails_hls_until_the_next_segment(monkeypatch):
+    frames, packager = Origin().publish_all(list_pictures(21)), create_packager()
+    for index, frame in enumerate(frames):
+        with monkeypatch.context() as patch:
+            if 200 <= index < 220:
+                patch.setattr(window.SegmentWindow, "add_stamped_frame", lambda *_: 1 / 0)
+            packager.write_frame(frame)
+        if index == 220:
+            assert "ZeroDivisionError" in packager.fault.message and not packager.is_startable
+    assert packager.fault is None and packager.is_startable
+    monkeypatch.setattr(window.SegmentWindow, "list_segments", lambda _: 1 / 0)
+    with pytest.raises(HttpError, match=r"503 packaging_failed.*ZeroDivisionError"):
+        read_resource(packager, "media.m3u8")
+    assert packager.is_startable

@@ -1,25 +1,22 @@
 """A window's segments and parts as fragmented MP4. A part is converted at its first request (sans-I/O)."""
 
-import contextlib
 import functools
 import zlib
-from collections.abc import Iterator
-from typing import TYPE_CHECKING
 
 from relaytree.node.ingest.mpegts_packets import PACKET_SIZE, read_pid
 from relaytree.node.output.hls.elementary_streams import extract_parameter_sets, read_pes_packets
+from relaytree.node.output.hls.fmp4_muxer import Muxer
 from relaytree.node.output.hls.window import Segment, SegmentWindow, extract_tables
+from relaytree.node.stamps import AudioTrack
 from relaytree.runtime.http import HttpError
-
-if TYPE_CHECKING:
-    from relaytree.node.output.hls.fmp4_muxer import Muxer
 
 _MAX_PART_COUNT = 64  # Of a segment, for the sequence numbers of fragments.
 
 
 def get_initialization_name(segment: Segment) -> str:
-    """It changes with the parameter sets, which an MP4 track has in its initialization section."""
-    return f"{segment.discontinuity_index}-{_hash_parameter_sets(segment.keyframe_start)}.mp4"
+    """It changes with the parameter sets and the audio format, which the initialization section contains."""
+    parameter_hash = _hash_parameter_sets(segment.keyframe_start)
+    return f"{segment.discontinuity_index}-{zlib.crc32(parameter_hash.to_bytes(4), segment.audio.version)}.mp4"
 
 
 @functools.lru_cache(maxsize=4096)
@@ -31,62 +28,79 @@ def _hash_parameter_sets(keyframe_start: bytes) -> int:
 
 
 class Fmp4Converter:
-    """Its methods return None if the request must wait for more media, and raise `HttpError` if none can help."""
+    """Its methods return None if the request must wait for more media, and raise `HttpError` if none can help.
+
+    A conversion changes no other state, so any exception fails only that resource. It is not attempted again.
+    """
 
     def __init__(self) -> None:
-        self._muxers: dict[str, Muxer] = {}  # By initialization name.
+        # By the hash of the parameter sets and by the audio track. A string gives the cause of a failure.
+        self._muxers: dict[tuple[int, AudioTrack], Muxer | str] = {}
 
     def find_initialization(self, windows: list[SegmentWindow], name: str) -> bytes | None:
         muxer = self._find_muxer(windows, name)
-        with _convert_errors(name):
-            return None if muxer is None else muxer.create_initialization()
+        return None if muxer is None else muxer.initialization
 
     def find_fragment(
         self, windows: list[SegmentWindow], window: SegmentWindow, segment: Segment, index: int
     ) -> bytes | None:
         """Requires that part `index` of `segment` has media."""
-        if (fragment := segment.fragments.get(index)) is not None:
-            return fragment
-        if (muxer := self._find_muxer(windows, get_initialization_name(segment))) is None:
-            return None
-        part, previous_data = segment.parts[index], b""
-        assert part.data is not None
-        previous_segment = segment if index else window.get_segment(segment.index - 1)
-        if previous_segment and (index or not segment.is_discontinuity) and muxer.needs_previous_part(part.data):
-            if previous_segment.is_pending:
+        if (fragment := segment.fragments.get(index)) is None:
+            if (muxer := self._find_muxer(windows, get_initialization_name(segment))) is None:
                 return None
-            previous_data = previous_segment.parts[index - 1].data or b""
-        time_us = segment.time_us + sum(earlier.duration_us for earlier in segment.parts[:index])
-        is_keyframe = segment.is_independent and not index
-        number = (segment.index * _MAX_PART_COUNT + index) % (1 << 30) + 1
-        with _convert_errors(f"part {segment.index}.{index}"):
-            fragment = muxer.create_fragment(part.data, previous_data, time_us, part.duration_us, is_keyframe, number)
-        segment.fragments[index] = fragment
+            try:
+                if (fragment := _convert_part(muxer, window, segment, index)) is None:
+                    return None
+            except Exception as error:
+                fragment = _describe_exception(error)
+            segment.fragments[index] = fragment
+        if isinstance(fragment, str):
+            raise HttpError(404, "not_found", f"part {segment.index}.{index} cannot be converted to MP4: {fragment}")
         return fragment
 
-    def _find_muxer(self, windows: list[SegmentWindow], name: str) -> "Muxer | None":
-        if (muxer := self._muxers.get(name)) is not None:
-            return muxer
-        from relaytree.node.output.hls.fmp4_muxer import Muxer  # Most edges never need its libraries.
-
-        names = {segment: get_initialization_name(segment) for window in windows for segment in window.segments}
-        self._muxers = {key: muxer for key, muxer in self._muxers.items() if key in names.values()}
-        if not (segments := [segment for segment in names if names[segment] == name and segment.is_independent]):
+    def _find_muxer(self, windows: list[SegmentWindow], name: str) -> Muxer | None:
+        segments = [segment for window in windows for segment in window.segments]
+        if not (named_segments := [segment for segment in segments if get_initialization_name(segment) == name]):
             raise HttpError(404, "not_found", f"initialization section {name} has expired or does not exist yet")
-        for segment in segments:
-            if segment.size_bytes and not segment.is_pending:
-                with _convert_errors(name):
-                    muxer = Muxer(b"".join(part.data or b"" for part in segment.parts))
-                if not (muxer.lacks_audio and any(segment.index == window.position[0] for window in windows)):
-                    return self._muxers.setdefault(name, muxer)
-        return None
+        newest = max(named_segments, key=lambda segment: (segment.audio.header is not None, segment.index))
+        open_indexes = [window.position[0] for window in windows]
+        if newest.audio.header is None and newest.index in open_indexes:
+            return None
+        parameter_hash = _hash_parameter_sets(newest.keyframe_start)
+        if (muxer := self._muxers.get((parameter_hash, newest.audio))) is None:
+            keys = {segment: (_hash_parameter_sets(segment.keyframe_start), segment.audio) for segment in segments}
+            self._muxers = {key: muxer for key, muxer in self._muxers.items() if key in keys.values()}
+            # After a jump of the timestamps, the keyframe belongs to another name.
+            sources = [segment for segment in segments if segment.is_independent and keys[segment][0] == parameter_hash]
+            keyframes = (segment.parts[0].data for segment in sources if segment.parts and not segment.is_pending)
+            if (keyframe := next(filter(None, keyframes), None)) is None:
+                if any(segment.is_pending or segment.index in open_indexes for segment in sources):
+                    return None
+                raise HttpError(404, "not_found", f"the keyframe of initialization section {name} is missing")
+            try:
+                muxer = Muxer(keyframe, newest.audio)
+            except Exception as error:
+                muxer = _describe_exception(error)
+            self._muxers[parameter_hash, newest.audio] = muxer
+        if isinstance(muxer, str):
+            raise HttpError(404, "not_found", f"{name} cannot be converted to MP4: {muxer}")
+        return muxer
 
 
-@contextlib.contextmanager
-def _convert_errors(name: str) -> Iterator[None]:
-    from relaytree.node.output.hls.fmp4_muxer import ERRORS
+def _convert_part(muxer: Muxer, window: SegmentWindow, segment: Segment, index: int) -> bytes | None:
+    """Return None while the media of the previous part is pending."""
+    part, previous_data = segment.parts[index], b""
+    assert part.data is not None
+    previous_segment = segment if index else window.get_segment(segment.index - 1)
+    if previous_segment and (index or not segment.is_discontinuity) and muxer.needs_previous_part(part.data):
+        if previous_segment.is_pending:
+            return None
+        previous_data = previous_segment.parts[index - 1].data or b""
+    time_us = segment.time_us + sum(earlier.duration_us for earlier in segment.parts[:index])
+    is_keyframe = segment.is_independent and not index
+    number = (segment.index * _MAX_PART_COUNT + index) % (1 << 30) + 1
+    return muxer.create_fragment(part.data, previous_data, time_us, part.duration_us, is_keyframe, number)
 
-    try:
-        yield
-    except ERRORS as error:
-        raise HttpError(404, "not_found", f"{name} cannot be converted to MP4: {error}") from None
+
+def _describe_exception(error: Exception) -> str:
+    return f"{type(error).__name__}: {error}"

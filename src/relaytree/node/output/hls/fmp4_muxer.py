@@ -1,7 +1,7 @@
 """Converts MPEG-TS parts to fragmented MP4 with libavformat's muxer. See journal/hls-fmp4.md.
 
-A fragment has the first video and the first audio stream, on the timeline of the dates. It depends only on its part and
-on the audio frame that the previous part left incomplete, so every edge produces the same bytes.
+A fragment has the first video and the first audio stream, on the timeline of the dates. It depends only on its part, on
+the stamps and on the audio frame that the previous part left incomplete, so every edge produces the same bytes.
 """
 
 import bisect
@@ -14,10 +14,12 @@ from typing import NamedTuple
 import av
 from av.bitstream import BitStreamFilterContext
 
-from relaytree.node.ingest.mpegts_packets import TICKS_PER_S
+from relaytree.node.ingest.audio_headers import pad_audio_header, parse_audio_header
+from relaytree.node.ingest.mpegts_packets import PACKET_SIZE, TICKS_PER_S, read_pid, split_packets
 from relaytree.node.output.hls.elementary_streams import PesPacket, extract_parameter_sets, read_pes_packets
+from relaytree.node.output.hls.window import extract_tables
+from relaytree.node.stamps import AudioTrack
 
-ERRORS = (av.FFmpegError, ValueError)  # For damaged media, or a codec that MP4 cannot carry.
 _TIMESTAMP_PERIOD = 1 << 33
 _TIME_BASE = Fraction(1, TICKS_PER_S)
 _MUXER_OPTIONS = {
@@ -27,8 +29,6 @@ _MUXER_OPTIONS = {
     "use_editlist": "0",
     "write_btrt": "0",
 }
-_AUDIO_SYNC_BYTES = b"\xff", b"\x0b"  # Of AAC and MP3, and of AC-3.
-_AC3_FRAME_SIZE = 1536  # libavformat reports none.
 
 
 class _Sample(NamedTuple):
@@ -42,26 +42,31 @@ class _Sample(NamedTuple):
 class Muxer:
     """For the parts that share one initialization section."""
 
-    def __init__(self, media: bytes) -> None:
-        """`media` begins with a keyframe."""
-        self._source = av.open(io.BytesIO(media), format="mpegts", options={"skip_frame": "nokey"})
-        streams = self._source.streams
-        self._video = next(iter(streams.video), None)
-        self._audio = next((stream for stream in streams.audio[:1] if stream.cctx.sample_rate), None)
-        self._first_audio_samples = self._split_audio(self._read_audio(media), 0)[:1]
-        pictures = [] if self._video is None else _merge_packets(read_pes_packets(media, self._video.id))
-        self._first_video_samples = [_Sample(picture.data, 0, 0, 1, True) for picture in pictures[:1]]
-        self._audio = self._audio if self._first_audio_samples else None
-        self.lacks_audio = bool(streams.audio) and self._audio is None  # The PMT lists it, but `media` has no frame.
-
-    def create_initialization(self) -> bytes:
-        """The muxer reads the configuration of AAC and AC-3 from a frame."""
-        audio_samples = [_Sample(sample.data, 0, 0, 1, True) for sample in self._first_audio_samples]
-        return self._mux_samples(self._first_video_samples, audio_samples, 1)[0]
+    def __init__(self, keyframe_part: bytes, audio_track: AudioTrack) -> None:
+        """libavformat probes only the stream of the keyframe, so no other stream affects the result."""
+        tables = extract_tables(keyframe_part)
+        pid = read_pid(keyframe_part[len(tables) : len(tables) + PACKET_SIZE])
+        self._video, self._audio, self._audio_pid = None, None, audio_track.pid
+        video_samples, audio_samples = [], []
+        if pid != audio_track.pid:
+            media = tables + b"".join(packet for packet in split_packets(keyframe_part) if read_pid(packet) == pid)
+            self._source = av.open(io.BytesIO(media), format="mpegts", options={"skip_frame": "nokey"})
+            self._video = next((stream for stream in self._source.streams.video if stream.id == pid), None)
+            if self._video is None or self._video.cctx is None:
+                raise ValueError(f"PID {pid} has an unknown video codec; expected H.264 or H.265")
+            video_samples = [_Sample(_merge_packets(read_pes_packets(media, pid))[0].data, 0, 0, 1, True)]
+        self._audio_format = parse_audio_header(header := audio_track.header or b"")
+        if self._audio_format is not None:
+            self._audio_template = av.open(io.BytesIO(), "w", format="null")
+            self._audio = self._audio_template.add_stream(self._audio_format.codec_name, self._audio_format.sample_rate)
+            audio_samples = [_Sample(pad_audio_header(header), 0, 0, 1, True)]  # The muxer reads the configuration.
+        elif self._video is None:
+            raise ValueError(f"PID {pid} has no audio frame of AAC in ADTS, MP2, MP3, AC-3 or E-AC-3")
+        self.initialization = self._mux_samples(video_samples, audio_samples, 1)[0]
 
     def needs_previous_part(self, part: bytes) -> bool:
         return any(
-            packet.decoding_time is None or not packet.data.startswith(_AUDIO_SYNC_BYTES)
+            packet.decoding_time is None or parse_audio_header(packet.data) is None
             for packet in self._read_audio(part)[:1]
         )
 
@@ -101,26 +106,30 @@ class Muxer:
         return self._mux_samples(video_samples, audio_samples, number)[1]
 
     def _read_audio(self, media: bytes) -> list[PesPacket]:
-        return read_pes_packets(media, self._audio.id) if self._audio is not None and media else []
+        return read_pes_packets(media, self._audio_pid) if self._audio is not None and media else []
 
     def _split_audio(self, packets: list[PesPacket], skipped_size: int) -> list[_Sample]:
         """Return the complete frames that end after `skipped_size` bytes.
 
-        A packet's timestamp is that of the first frame that begins in it.
+        A packet's timestamp is that of the first frame that begins in it. Frames that the track cannot decode are left
+        out: those of another codec, and those of AAC with another format, because MP4 omits their headers.
         """
-        if self._audio is None or not (packets := list(itertools.dropwhile(lambda packet: not packet.data, packets))):
+        packets, track_format = list(itertools.dropwhile(lambda packet: not packet.data, packets)), self._audio_format
+        if track_format is None or not packets:
             return []
-        context = self._audio.cctx
-        duration = (context.frame_size or _AC3_FRAME_SIZE) * TICKS_PER_S / context.sample_rate
         offsets = [0, *itertools.accumulate(len(packet.data) for packet in packets)]
         samples, offset, packet_index, time = [], 0, -1, None
-        for frame in _parse_frames(context.name, b"".join(packet.data for packet in packets)):
+        for frame in _parse_frames(track_format.codec_name, b"".join(packet.data for packet in packets)):
             if (index := bisect.bisect_right(offsets, offset) - 1) != packet_index and index < len(packets):
                 packet_index, packet_time = index, packets[index].decoding_time
                 time = time if packet_time is None else float(packet_time)
             offset += len(frame)
-            if time is not None and frame.startswith(_AUDIO_SYNC_BYTES):
-                if skipped_size < offset <= offsets[-1]:
+            if time is not None and (frame_format := parse_audio_header(frame)) is not None:
+                duration = frame_format.frame_sample_count * TICKS_PER_S / frame_format.sample_rate
+                is_decodable = (
+                    frame_format == track_format or frame_format.codec_name == track_format.codec_name != "aac"
+                )
+                if is_decodable and skipped_size < offset <= offsets[-1]:
                     samples.append(_Sample(frame, round(time), round(time), round(duration), True))
                 time += duration
         return samples
@@ -139,12 +148,16 @@ class Muxer:
                 if context.name == "hevc":
                     context.codec_tag = "hvc1"  # Apple devices refuse the default, hev1.
                 packets += [_create_packet(video, sample) for sample in video_samples]
-            if self._audio is not None and audio_samples:
+            if self._audio is not None and self._audio_format is not None and audio_samples:
                 audio = output.add_stream_from_template(self._audio, opaque=True)
-                audio.cctx.bit_rate = 0  # The estimate depends on the segment that an edge has probed.
+                audio_context = audio.cctx
+                assert isinstance(audio_context, av.AudioCodecContext)
+                # The sample entry has the default of two channels. Players read the codec's configuration.
+                audio_context.sample_rate, audio_context.layout = self._audio_format.sample_rate, "stereo"
+                audio_context.bit_rate = 0
                 audio_packets = [_create_packet(audio, sample) for sample in audio_samples]
-                if self._audio.cctx.name == "aac":
-                    bitstream_filter = BitStreamFilterContext("aac_adtstoasc", self._audio)
+                if self._audio_format.codec_name == "aac":
+                    bitstream_filter = BitStreamFilterContext("aac_adtstoasc", "aac")
                     audio_packets = [result for packet in audio_packets for result in bitstream_filter.filter(packet)]
                 for packet in audio_packets:
                     packet.stream, packet.time_base = audio, _TIME_BASE

@@ -1,10 +1,13 @@
 """One channel's HLS resources at an edge, from the output of its feed (sans-I/O)."""
 
+import contextlib
 import itertools
 import re
-from collections.abc import Callable
+from collections.abc import Callable, Iterator
 from typing import NamedTuple
 from urllib.parse import parse_qsl
+
+import structlog
 
 from relaytree.model.errors import InputError
 from relaytree.model.records import LatePayload
@@ -16,7 +19,7 @@ from relaytree.node.output.hls import resumption
 from relaytree.node.output.hls.fmp4 import Fmp4Converter
 from relaytree.node.output.hls.playlists import PlaylistFormat, render_media_playlist
 from relaytree.node.output.hls.window import SegmentWindow, can_start_window
-from relaytree.node.stamps import MIN_SEGMENT_COUNT, PAYLOAD_OFFSET, Rendition, Stamp, split_frame
+from relaytree.node.stamps import MIN_SEGMENT_COUNT, PAYLOAD_OFFSET, Rendition, split_frame
 from relaytree.runtime.http import HttpError, parse_integer
 
 WHOLE_SEGMENT = 1 << 32  # A part index above every real one.
@@ -27,6 +30,8 @@ _PLAYLIST_FORMATS = {
     playlist_format.name: playlist_format
     for playlist_format in itertools.starmap(PlaylistFormat, itertools.product((False, True), repeat=2))
 }
+
+_logger = structlog.get_logger()
 
 
 class PlaylistRequest(NamedTuple):
@@ -88,6 +93,9 @@ class Packager:
     do not block show the former window until the new one has a segment, so that players get its last segment too.
 
     `request_history` gets the sequence number of the first frame. Nothing is served until `add_outline`.
+
+    The windows derive from the frames alone. So an exception while they change discards them, and one while they are
+    read fails that request. Neither reaches the feed. An exception of a callback is not caught.
     """
 
     def __init__(
@@ -98,6 +106,7 @@ class Packager:
     ) -> None:
         self.renditions: tuple[Rendition, ...] = ()
         self.failure: Refusal | None = None  # From the end of the feed's stream until the next one starts.
+        self.fault: Refusal | None = None  # From an exception until the next window has a segment.
         self.is_open = False  # The feed has this sink.
         self.is_history_late = False  # Its older segments would not follow the newest one in time for a player.
         self._request_history, self._is_history_timely = request_history, False
@@ -109,6 +118,7 @@ class Packager:
         self._is_resuming = False  # The next frame may be a later keyframe, without a gap marker before it.
         self._playlists: dict[PlaylistFormat, bytes] = {}  # Of `_window`.
         self._fmp4_converter = Fmp4Converter()
+        self._has_logged_exception = False
 
     @property
     def target_duration_s(self) -> int | None:
@@ -156,10 +166,11 @@ class Packager:
         complete.add_outline(HistoryOutline(frames, 0))
         if complete._window is None:
             return
-        complete._window.close()
         self._is_history_timely |= not self.is_history_late
-        for window in filter(None, (self._window, self._former_window)):
-            window.complete_segments(complete._window)
+        with self._discard_windows_on_exception():
+            complete._window.close()
+            for window in filter(None, (self._window, self._former_window)):
+                window.complete_segments(complete._window)
         self._handle_change()
 
     def write_frame(self, frame: Buffer) -> None:
@@ -199,6 +210,15 @@ class Packager:
         """Return None if `request` must wait for later frames. Raise `HttpError` or `InputError` if none can help."""
         if self._early_frames is not None:
             return None
+        try:
+            return self._find_resource(request)
+        except (HttpError, InputError):
+            raise
+        except Exception as error:
+            refusal = self._record_exception(error)
+            raise HttpError(503, refusal.reason, refusal.message) from None
+
+    def _find_resource(self, request: Request) -> Content | None:
         if isinstance(request, PlaylistRequest):
             return self._find_playlist(request)
         windows = [window for window in (self._window, self._former_window) if window is not None]
@@ -249,29 +269,47 @@ class Packager:
 
     def _add_frame(self, frame: Buffer) -> None:
         if frame[RECORD_OFFSET]:
-            payload, stamp = split_frame(frame)
-            assert stamp is not None
-            self._add_stamped_frame(frame, payload, stamp)
+            self._add_stamped_frame(frame)
         elif self._window is not None:
             self._window.add_payload(frame, frame[PAYLOAD_OFFSET:])
 
-    def _add_stamped_frame(self, frame: Buffer, payload: Buffer, stamp: Stamp) -> None:
-        window = self._window
+    def _add_stamped_frame(self, frame: Buffer) -> None:
+        had_window, self._playlists = self._window is not None, {}
+        with self._discard_windows_on_exception():
+            self._extend_windows(frame)
+        if had_window and self._window is None and self._early_frames is None and self.fault is None:
+            # The edge has missed the start of this segment, and perhaps its discontinuity.
+            self._early_frames, self._is_history_timely = [frame], False
+            self._request_history(FRAME_ROUTING_HEADER.unpack_from(frame)[5])
+        self._handle_change()
+
+    def _extend_windows(self, frame: Buffer) -> None:
+        window, (payload, stamp) = self._window, split_frame(frame)
+        assert stamp is not None
         if window is not None and window.can_continue(stamp):
             window.add_stamped_frame(frame, payload, stamp)
+            self.fault = None if window.count_complete_segments() else self.fault
         else:
             if window is not None:
                 window.close()
                 self._former_window = window if window.segments[0].parts else self._former_window
             self._window = SegmentWindow(frame, payload, stamp) if can_start_window(frame, stamp) else None
-            if window is not None and self._window is None and self._early_frames is None:
-                # The edge has missed the start of this segment, and perhaps its discontinuity.
-                self._early_frames, self._is_history_timely = [frame], False
-                self._request_history(FRAME_ROUTING_HEADER.unpack_from(frame)[5])
         if self.is_startable:
             self._former_window = None
-        self.renditions, self._playlists = stamp.renditions or self.renditions, {}
-        self._handle_change()
+        self.renditions = stamp.renditions or self.renditions
+
+    @contextlib.contextmanager
+    def _discard_windows_on_exception(self) -> Iterator[None]:
+        try:
+            yield
+        except Exception as error:
+            self.fault, self._window, self._former_window = self._record_exception(error), None, None
+
+    def _record_exception(self, error: Exception) -> Refusal:
+        if not self._has_logged_exception:
+            self._has_logged_exception = True
+            _logger.exception("hls_packaging_failed")
+        return Refusal("packaging_failed", f"the channel cannot be packaged as HLS: {type(error).__name__}: {error}")
 
     def _copy_frames(self) -> None:
         """A frame keeps a block of the receive arena in memory."""

@@ -74,7 +74,7 @@ def _create_placeholder(segment: Segment, duration_us: int) -> Segment:
     """Return a gap to precede `segment`, because hls.js rejects a playlist that has only parts."""
     discontinuity_index = segment.discontinuity_index - segment.is_discontinuity
     placeholder = Segment(segment.index - 1, discontinuity_index, False, segment.time_us - duration_us)
-    placeholder.keyframe_start = segment.keyframe_start
+    placeholder.keyframe_start, placeholder.audio = segment.keyframe_start, segment.audio
     placeholder.add_gaps(segment.time_us, 1)
     return placeholder
 

@@ -69,8 +69,8 @@ class HlsStream:
                 while not (packager.is_startable_with_parts if uses_parts else packager.is_startable):
                     if packager.has_other_format():
                         raise HttpError(409, "not_mpegts", f"HLS requires MPEG-TS, and {self._name} has other records")
-                    if packager.failure is not None:
-                        raise HttpError(503, packager.failure.reason, packager.failure.message)
+                    if (failure := packager.failure or packager.fault) is not None:
+                        raise HttpError(503, failure.reason, failure.message)
                     self._changed.clear()
                     await self._changed.wait()
         except TimeoutError:
@@ -114,7 +114,7 @@ class HlsStream:
 
     def _try_request(self, request: Request, answer: Answer) -> bool:
         try:
-            content, failure = self.packager.find_content(request), self.packager.failure
+            content, failure = self.packager.find_content(request), self.packager.failure or self.packager.fault
             if failure is not None:
                 is_stale = (
                     isinstance(request, PlaylistRequest)

@@ -13,7 +13,7 @@ from relaytree.model.records import KEYFRAME_FLAG, RECORD_HEADER
 from relaytree.node.ingest.mpegts_keyframes import MAX_KEYFRAME_INTERVAL_S
 from relaytree.node.ingest.mpegts_packets import PACKET_SIZE, read_pid
 from relaytree.node.interface import RECORD_OFFSET, Buffer
-from relaytree.node.stamps import KEYFRAME_START_BYTES, Stamp
+from relaytree.node.stamps import KEYFRAME_START_BYTES, NO_AUDIO_TRACK, AudioTrack, Stamp
 
 # In target durations: how much a playlist lists, and how much more stays available to players that have read it.
 LISTED_TARGET_COUNT, _UNLISTED_TARGET_COUNT = 4, 2
@@ -43,7 +43,9 @@ class Segment:
     loss_count: int = 0  # Of the window's segments with `follows_loss`, up to this one.
     is_pending: bool = False  # Its parts are from an outline, and lack their media.
     keyframe_start: bytes = b""  # Of the latest keyframe that began a segment.
-    fragments: dict[int, bytes] = field(default_factory=dict)  # The parts that have been requested as MP4, by index.
+    audio: AudioTrack = NO_AUDIO_TRACK
+    # By index, for the parts that have been requested as MP4: the fragment, or why the conversion has failed.
+    fragments: dict[int, bytes | str] = field(default_factory=dict)
     part_lines: dict[str, list[str]] = field(default_factory=dict)  # Of playlists, by file extension.
 
     def add_part(self, duration_us: int, data: bytes | None) -> None:
@@ -80,6 +82,7 @@ class SegmentWindow:
         self._open_size_bytes = 0
         self._first_frame = self._last_frame = frame  # Of the open part.
         self._start_segment(frame, payload, stamp)
+        self.segments[-1].audio = stamp.audio or NO_AUDIO_TRACK
 
     @property
     def position(self) -> tuple[int, int]:
@@ -149,6 +152,7 @@ class SegmentWindow:
             self._start_part(frame, [payload])
         else:
             self.segments[-1].add_gaps(stamp.time_us, stamp.part_index - len(self.segments[-1].parts))
+        self.segments[-1].audio = stamp.audio or self.segments[-1].audio
         if stamp.segment_index > segment_index:
             self._remove_old_segments()
 
@@ -207,6 +211,7 @@ class SegmentWindow:
                 time_us,
                 loss_count=segment.loss_count,
                 keyframe_start=segment.keyframe_start,
+                audio=segment.audio,
             )
             self.segments.append(segment)
 
