@@ -19,7 +19,7 @@ import uvloop
 from benchmarks.control_plane import START_TIMEOUT_S, ControlPlane, print_progress
 from relaytree.controller.clock import StallAwareClock
 from relaytree.controller.frontend.planner_link import PlannerLink
-from relaytree.controller.report_table import ReportTable, encode_report
+from relaytree.controller.report_table import ReportTable
 from relaytree.controller.timing import TICK_INTERVAL_S
 from relaytree.model.control_messages import REPORT_INTERVAL_S, ProbeBatch, ProbeOutcome, ProbeResult, SequencedReport
 from relaytree.model.plan_delta import PlanDelta
@@ -80,7 +80,8 @@ class SimulatedFrontend:
 
     def handle_planner_connection(self, link: PlannerLink) -> None:
         link.pending.connections = dict.fromkeys(self._reports.reports, True)
-        link.pending.reports = list(map(encode_report, self._reports.reports.values()))
+        for report in self._reports.reports.values():
+            link.reports.add_report(report, is_origin=False)
 
     def handle_delta(self, delta: PlanDelta, _last_chunk: object) -> None:
         self.epoch = max(self.epoch, delta.epoch)
@@ -100,7 +101,7 @@ class SimulatedFrontend:
             report = SequencedReport(1, sequence, state, pairs[offsets[node] : offsets[node + 1]].tobytes())
             self._reports.add_report(report)
             for link in self._links:
-                link.pending.reports.append(encode_report(report))
+                link.reports.add_report(report, is_origin=False)
 
 
 async def measure_failovers(

@@ -5,11 +5,17 @@ import time
 from collections import Counter
 from contextlib import asynccontextmanager
 
-from relaytree.model.control_messages import Acknowledgement, ReportRequest
+import msgspec
+
+from relaytree.controller.report_table import ReportTable, compute_current_demand
+from relaytree.model.control_messages import REPORT_INTERVAL_S, Acknowledgement, ReportRequest, SequencedReport
+from relaytree.model.reports import NodeReport
 from relaytree.node.control import sessions as control_sessions
+from relaytree.node.control.report_merging import pack_viewer_counts
 from relaytree.node.control.sessions import SessionPool
 from relaytree.node.timing import MAX_SUSPICION_EXTENSION_S
 from relaytree.runtime.config import Endpoint
+from relaytree.runtime.messages import LENGTH_PREFIX, encode_message
 from tests.support.waiting import wait_until
 
 SITES = ("home", "east", "west")
@@ -20,8 +26,11 @@ class ScriptedConnection:
         self.site, self._network = site, network
         self._messages: asyncio.Queue = asyncio.Queue()
         self._messages.put_nowait(ReportRequest())
+        self.reports: list[SequencedReport] = []
 
-    def send_encoded(self, _message: bytes) -> None:
+    def send_encoded(self, message: bytes) -> None:
+        if message:
+            self.reports.append(msgspec.msgpack.decode(message[LENGTH_PREFIX.size :], type=SequencedReport))
         if self.site not in self._network.silent_sites:
             answer = Acknowledgement(has_leader=self.site not in self._network.leaderless_sites)
             loop = asyncio.get_running_loop()
@@ -112,6 +121,20 @@ async def test_silent_frontend_is_not_replaced_at_once_while_the_other_works():
         network.silent_sites.add("east")
         await asyncio.sleep(2 * control_sessions.SHORT_RESPONSE_TIMEOUT_S)
         assert network.attempt_counts.total() == 2
+
+
+async def test_reports_for_a_frontend_that_is_behind_are_merged():
+    async with run_network() as network:
+        session, table = network.pool.get_sessions()[0], ReportTable()
+        network.resume_times_s[session.connection.site] = asyncio.get_running_loop().time() + 2 * REPORT_INTERVAL_S
+        await wait_until(lambda: session.get_waiting_time_s(asyncio.get_running_loop().time()) > REPORT_INTERVAL_S)
+        for sequence in range(100):
+            counts = pack_viewer_counts({sequence % 10: sequence})
+            report = SequencedReport(1, sequence, NodeReport(1, 1, 1, is_snapshot=not sequence), counts)
+            network.pool.send_report(session, report, encode_message(report))
+        (report,) = await wait_until(lambda: session.connection.reports)
+    assert table.is_next(report)
+    assert compute_current_demand([report]).viewer_counts.tolist() == list(range(90, 100))
 
 
 async def test_node_falls_back_to_its_own_site_and_returns(monkeypatch):

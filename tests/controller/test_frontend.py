@@ -13,7 +13,10 @@ import pytest
 from relaytree.controller.frontend import service as frontend_service
 from relaytree.controller.report_table import ReportTable, compute_current_demand
 from relaytree.model.control_messages import (
+    MIN_REPORTED_LAG_S,
     REPORT_INTERVAL_S,
+    REPORT_WINDOW_SIZE_BYTES,
+    Acknowledgement,
     DelayReport,
     EntryChunk,
     Heartbeat,
@@ -21,6 +24,7 @@ from relaytree.model.control_messages import (
     PlannerHeartbeat,
     ProbeOutcome,
     ProbeResult,
+    ReportAcknowledgement,
     SequencedReport,
     StartGrant,
     StartRequest,
@@ -50,11 +54,13 @@ class ScriptedLeader:
         self.start_requests: dict[str, StartRequest] = {}
         self.connected_nodes: dict[str, set[int]] = {}
         self.reports = ReportTable()
-        self.is_granting = True
+        self.is_granting = self.is_acknowledging = True
+        self.unacknowledged_bytes: dict[str, int] = {}
 
     async def handle_connection(self, connection) -> None:
         name = connection.peer.name
         self.connections[name], self.connected_nodes[name] = connection, set()
+        self.unacknowledged_bytes[name] = 0
         connection.send(EntryChunk(encode_delta(compute_snapshot(self.plan)), "hash"))
         while True:
             message = await connection.receive()
@@ -69,6 +75,10 @@ class ScriptedLeader:
             reports = (msgspec.msgpack.decode(report.data, type=SequencedReport) for report in message.reports)
             for report in filter(self.reports.is_next, reports):
                 self.reports.add_report(report)
+            self.unacknowledged_bytes[name] += sum(len(report.data) for report in message.reports)
+            if self.is_acknowledging and self.unacknowledged_bytes[name]:
+                connection.send(ReportAcknowledgement(self.unacknowledged_bytes[name]))
+                self.unacknowledged_bytes[name] = 0
 
     def publish_epoch(self, **changes) -> None:
         base, self.plan = self.plan, dataclasses.replace(self.plan, epoch=self.plan.epoch + 1, **changes)
@@ -251,6 +261,35 @@ async def test_node_whose_reports_exceed_the_budget_sends_only_periodic_ones(lea
     await wait_until(lambda: leader.get_viewer_count() == viewer_count)
     report_count = leader.reports.reports[EDGE].sequence - first_sequence
     assert report_count <= 3 + (time.monotonic() - start_time_s) / REPORT_INTERVAL_S
+
+
+async def test_planner_that_is_behind_gets_one_window_of_reports_and_then_the_latest_state(leader):
+    leader.is_acknowledging, connection = False, await leader.connect_as_node(EDGE)
+    connection.send(NodeHello(incarnation=1, epoch=1))
+    report_count, channels = 100, list(range(CHANNEL_COUNT))  # 6 MB in all.
+    for sequence in range(report_count):
+        state = NodeReport(EDGE, 1, 1, is_snapshot=not sequence, detoured_channels=channels)
+        connection.send(SequencedReport(1, sequence, state, np.array([sequence, 1], np.uint32).tobytes()))
+    for _ in range(1 + report_count):
+        while not isinstance(await connection.receive(), Acknowledgement):
+            pass
+    name = connection.peer.name
+    await wait_until(lambda: leader.unacknowledged_bytes[name] >= REPORT_WINDOW_SIZE_BYTES)
+    await asyncio.sleep(0.3)
+    assert leader.unacknowledged_bytes[name] < 2 * REPORT_WINDOW_SIZE_BYTES
+    leader.connections[name].send(ReportAcknowledgement(leader.unacknowledged_bytes[name]))
+    await wait_until(lambda: leader.get_viewer_count() == report_count)
+    assert leader.unacknowledged_bytes[name] < 2 * REPORT_WINDOW_SIZE_BYTES
+    connection.close()
+
+
+async def test_node_reports_the_lag_of_its_event_loop(leader):
+    await leader.start_edge()
+    async with asyncio.timeout(20):
+        while EDGE not in leader.reports.reports or not leader.reports.reports[EDGE].lag_ms:
+            time.sleep(1.5 * MIN_REPORTED_LAG_S)
+            await asyncio.sleep(0)
+    assert leader.reports.reports[EDGE].lag_ms >= 1000 * MIN_REPORTED_LAG_S
 
 
 async def test_saturated_frontend_takes_one_urgent_report_between_two_periodic_ones(leader, monkeypatch):

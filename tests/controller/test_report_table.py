@@ -43,6 +43,17 @@ def test_interleaved_streams_of_two_frontends_give_the_latest_demand(generator: 
     assert get_counts(table) == counts
 
 
+def test_merged_report_continues_each_report_that_it_overlaps():
+    reports = [create_report(sequence, {sequence: 1}, is_snapshot=sequence == 1) for sequence in range(1, 7)]
+    merged_table, table, continued_sequences = ReportTable(), ReportTable(), []
+    for report in reports[2:5]:
+        merged_table.add_report(report)
+    for report in reports:
+        table.add_report(report)
+        continued_sequences += [report.sequence] * table.is_next(merged_table.reports[EDGE])
+    assert continued_sequences == [2, 3, 4]
+
+
 def test_delayed_snapshot_of_an_earlier_process_is_outdated():
     table = ReportTable()
     table.add_report(create_report(1, is_snapshot=True, start_epoch=9))

@@ -30,6 +30,22 @@ def test_healed_trunk_returns_although_its_nodes_answer_slowly(timeout_share):
     assert not cluster.detector.lost_trunks
 
 
+@pytest.mark.parametrize("lag_s", [0.15, 0.4])
+def test_busy_nodes_that_report_their_lag_lose_nothing(lag_s):
+    cluster = SaturatedCluster()
+    cluster.run_for(1)
+    cluster.answer_delay_s, cluster.probe_duration_s = 2 * lag_s, 4 * lag_s
+    cluster.detector.set_suspicions(TOPOLOGY.group_nodes_by_site()[1][0], [ORIGIN])
+    for _ in range(10):
+        for node in range(len(TOPOLOGY.nodes)):
+            cluster.detector.record_lag(node, lag_s)
+        cluster.run_for(1)
+    cluster.assert_verdicts()
+    cluster.silent_nodes.add(ORIGIN)
+    cluster.run_for(6)
+    assert cluster.detector.lost_nodes == {ORIGIN}
+
+
 @pytest.mark.xfail(reason="K6", strict=True, raises=AssertionError)
 def test_working_trunk_is_not_lost_although_its_nodes_answer_slowly():
     cluster = SaturatedCluster()

@@ -40,9 +40,9 @@ class ReportTable:
         latest = self.reports.get(report.state.node)
         if report.state.is_snapshot:
             return latest is None or (report.start_epoch, report.sequence) > (latest.start_epoch, latest.sequence)
-        return (
-            latest is not None and report.start_epoch == latest.start_epoch and report.sequence == latest.sequence + 1
-        )
+        if latest is None or report.start_epoch != latest.start_epoch:
+            return False
+        return latest.sequence < report.sequence <= latest.sequence + 1 + report.merged_count
 
     def is_outdated(self, report: ForwardedReport) -> bool:
         latest = self.reports.get(report.node)
@@ -59,7 +59,10 @@ class ReportTable:
             counts = previous.viewer_counts + report.viewer_counts
             if len(counts) // _COMPACTION_INTERVAL_BYTES > len(previous.viewer_counts) // _COMPACTION_INTERVAL_BYTES:
                 counts = _compact_counts(counts, state.is_snapshot)
-            report = SequencedReport(report.start_epoch, report.sequence, state, counts)
+            merged_count = previous.merged_count + report.sequence - previous.sequence
+            report = SequencedReport(
+                report.start_epoch, report.sequence, state, counts, merged_count=merged_count, lag_ms=report.lag_ms
+            )
         self.reports[report.state.node] = report
 
     def take_reports(self) -> list[SequencedReport]:
@@ -149,7 +152,8 @@ def restrict_report(report: SequencedReport, node: int, topology: Topology) -> S
         steered_percent=old.steered_percent,
     )
     pairs = np.frombuffer(report.viewer_counts, np.uint32).reshape(-1, 2)
-    return SequencedReport(report.start_epoch, report.sequence, state, pairs[pairs[:, 0] < channel_count].tobytes())
+    counts = pairs[pairs[:, 0] < channel_count].tobytes()
+    return SequencedReport(report.start_epoch, report.sequence, state, counts, merged_count=report.merged_count)
 
 
 def remove_stale_publishers(report: SequencedReport, plan: Plan) -> SequencedReport:

@@ -2,6 +2,7 @@
 
 A node sends the same numbered reports to two frontends, and each frontend forwards them to every planner replica. Each
 such stream begins with a snapshot and omits nothing, so a replica takes each report from the stream that is first.
+A sender whose receiver is behind merges a node's waiting reports into one.
 """
 
 from enum import IntEnum
@@ -30,6 +31,10 @@ NODE_SILENCE_TIMEOUT_S = 5 * REPORT_INTERVAL_S
 PLANNER_HEARTBEAT_INTERVAL_S = 0.1
 # In a larger network, nearly every epoch changes some route of every site. Most of those carry no stream.
 MAX_BROADCAST_NODE_COUNT = 128
+# A frontend sends a planner this many bytes of reports that it has not acknowledged: 5 MB/s at a round trip of 100 ms.
+REPORT_WINDOW_SIZE_BYTES = 512 << 10
+# A node reports its lag from this value on. A node with less answers every probe in time.
+MIN_REPORTED_LAG_S = 0.06
 MAX_RECEIPT_COUNT = 256
 MAX_PROBE_TIMEOUT_S = 60 * REPORT_INTERVAL_S
 
@@ -56,6 +61,8 @@ class SequencedReport(_Message, gc=False):
     viewer_counts: bytes = b""  # Little-endian uint32 pairs (channel, count); the last pair of a channel counts.
     cut_sites: tuple[str, ...] = ()  # From a new tunnel: the sites where neither the frontend nor a node answers.
     is_periodic: bool = False  # The next such report, or a `Heartbeat`, follows after `REPORT_INTERVAL_S`.
+    merged_count: Counter = 0  # It replaces this many reports before `sequence`, and includes their viewer counts.
+    lag_ms: Counter = 0  # In a periodic report: the lesser of the node's last two delays in running that timer.
 
 
 class Heartbeat(_Message):
@@ -165,6 +172,10 @@ class PlannerHeartbeat(_Message):
     leader_name: str | None = None  # Set by a follower that has just heard from that leader.
 
 
+class ReportAcknowledgement(_Message):
+    size_bytes: Counter  # Of the `ForwardedReport.data` that the planner has handled since its previous one.
+
+
 class ProbeBatch(_Message):
     probes: list[Probe]
 
@@ -182,4 +193,4 @@ class EntryChunk(_Message):
 NodeMessage = NodeHello | SequencedReport | Heartbeat | DelayReport | ProbeResult | ConfirmationRequest
 MessageToNode = NodeUpdate | Acknowledgement | ReportRequest | SilentSiteNotice | Probe | Confirmation
 FrontendMessage = FrontendState | StartRequest
-PlannerMessage = PlannerHeartbeat | EntryChunk | StartGrant | ProbeBatch | ConfirmationBatch
+PlannerMessage = PlannerHeartbeat | EntryChunk | StartGrant | ProbeBatch | ConfirmationBatch | ReportAcknowledgement

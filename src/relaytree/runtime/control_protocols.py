@@ -6,7 +6,7 @@ from relaytree.model.control_messages import FrontendMessage, MessageToNode, Nod
 from relaytree.runtime.messages import MessageProtocol
 
 NODE_PROTOCOL: MessageProtocol[NodeMessage, MessageToNode] = MessageProtocol(
-    name="node-control/2",
+    name="node-control/3",
     client_roles=frozenset({"origin", "edge"}),
     client_decoder=msgspec.msgpack.Decoder(NodeMessage),
     server_decoder=msgspec.msgpack.Decoder(MessageToNode),
@@ -18,7 +18,6 @@ FRONTEND_PROTOCOL: MessageProtocol[FrontendMessage, PlannerMessage] = MessagePro
     client_roles=frozenset({"frontend"}),
     client_decoder=msgspec.msgpack.Decoder(FrontendMessage),
     server_decoder=msgspec.msgpack.Decoder(PlannerMessage),
-    # It also bounds the backlog, which at a new connection is every node's report: 51 MB for 12,000 nodes.
-    max_client_message_bytes=256 << 20,
+    max_client_message_bytes=16 << 20,
     max_server_message_bytes=16 << 20,
 )

@@ -11,7 +11,7 @@ No single broken path makes a node lost:
 
 A large site whose silence a frontend has noticed is lost once its pings fail and two other sites suspect it.
 A node returns when it answers a ping, and a trunk when a data probe crosses it. A quick return shows that the verdict
-came from an overloaded machine, and lengthens timeouts for a while.
+came from an overloaded machine, and lengthens timeouts for a while. So does the lag that a busy node reports.
 
 Each trunk is also *checked* periodically, because an idle one has no reporter. A check makes no node lost.
 """
@@ -50,6 +50,7 @@ from relaytree.model.control_messages import ProbeOutcome
 from relaytree.model.topology import Topology
 
 DATA_PROBE_ROUND_TRIP_COUNT = 3  # TCP, TLS and the probe itself.
+PROBE_LAG_MULTIPLE = 5  # A data probe takes this many iterations of each end's event loop.
 MAX_SUSPECTS_PER_PROBE_ROUND = 4
 EXTRA_WITNESS_COUNT = 3
 MAX_TRUNK_CHECKS_PER_SCAN = 10
@@ -223,6 +224,10 @@ class FailureDetector:
         self._silences |= {(node, reporter): now_s for node in nodes}
         self._has_new_suspicion = True
 
+    def record_lag(self, node: int, lag_s: float) -> None:
+        """Lengthen the timeouts of the probes from and to `node`, whose event loop runs `lag_s` late."""
+        self._scales.raise_scale(node, PROBE_LAG_MULTIPLE * lag_s / PING_TIMEOUT_S)
+
     def set_suspicions(self, reporter: int, sources: list[int], is_blocked: bool = False) -> None:
         """`is_blocked`: the reporter has viewers of a channel that no parent has admitted."""
         self._has_new_suspicion |= bool(is_blocked and sources) and reporter not in self._blocked_reporters
@@ -245,6 +250,7 @@ class FailureDetector:
         A new leader continues the running probe rounds, so its evidence is no older than any other leader's.
         """
         self.successor_checks.clear_results(now_s)
+        self._scales.decay_scales(now_s)
         if MIN_LEADER_SILENCE_S <= leader_silence_s <= MAX_LEADER_SILENCE_S:
             self.set_lost(lost_nodes, lost_trunks)
             self.advance_probes(now_s)

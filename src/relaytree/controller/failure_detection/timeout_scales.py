@@ -1,4 +1,4 @@
-"""Lengthens the detector's timeouts after verdicts that a quick return has shown to be premature. Sans-I/O."""
+"""Lengthens the detector's timeouts for busy nodes, and after verdicts that a quick return has disproved. Sans-I/O."""
 
 from relaytree.controller.timing import QUICK_RETURN_DURATION_S, TIMEOUT_SCALE_HALF_LIFE_S
 
@@ -29,6 +29,9 @@ class TimeoutScales:
     def has_long_timeouts(self, node: int) -> bool:
         """Return whether a verdict that waits for a probe of `node` can be too late for the repair."""
         return self.get_scale(node) > MAX_TIMELY_SCALE
+
+    def raise_scale(self, node: int, scale: float) -> None:
+        self._scales[node] = max(self._scales.get(node, 1.0), min(scale, MAX_NODE_SCALE))
 
     def record_verdict(self, resources: set[Resource], now_s: float) -> None:
         """Record the resources of one verdict that rests on a timeout."""

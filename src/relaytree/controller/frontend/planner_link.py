@@ -7,6 +7,7 @@ from typing import Protocol
 import structlog
 
 from relaytree.controller.clock import StallAwareClock
+from relaytree.controller.frontend.report_window import ReportWindow
 from relaytree.controller.timing import (
     CUT_OFF_TIMEOUT_S,
     FOLLOWER_FALLBACK_TIMEOUT_S,
@@ -23,6 +24,7 @@ from relaytree.model.control_messages import (
     PlannerHeartbeat,
     PlannerMessage,
     ProbeBatch,
+    ReportAcknowledgement,
     StartGrant,
 )
 from relaytree.model.plan_delta import MAX_DECOMPRESSED_SIZE_BYTES, PlanDelta, PlanDeltaError, decode_delta
@@ -48,7 +50,7 @@ class PlannerLinkListener(Protocol):
 
 
 class PlannerLink:
-    """Collects changes in `pending` and sends them in batches. A planner that does not keep up is disconnected."""
+    """Collects changes in `pending` and `reports`, and sends them in batches."""
 
     def __init__(
         self,
@@ -59,7 +61,7 @@ class PlannerLink:
     ) -> None:
         self.name = name
         self.connection: MessageConnection[PlannerMessage] | None = None
-        self.pending = FrontendState(0)
+        self.pending, self.reports = FrontendState(0), ReportWindow()
         self.has_node_contact = self._requires_epochs = False
         self.topology_epoch = 0  # As in `FrontendState`.
         self._connect, self._listener, self._clock = connect, listener, clock
@@ -109,6 +111,7 @@ class PlannerLink:
 
     def flush_pending(self) -> None:
         state, self.pending = self.pending, FrontendState(0)
+        state.reports = self.reports.take_reports()
         self._next_heartbeat_time_s = self._clock.get_time_s() + PLANNER_HEARTBEAT_INTERVAL_S
         if self.connection is not None:
             state.reports, *other_batches = _split_reports(state.reports)
@@ -122,7 +125,7 @@ class PlannerLink:
         connection.progress_callback = self._record_progress
         try:
             self._record_progress()
-            self.pending = FrontendState(0)
+            self.pending, self.reports = FrontendState(0), ReportWindow()
             self._listener.handle_planner_connection(self)
             entry = bytearray()
             while True:
@@ -132,6 +135,9 @@ class PlannerLink:
                     self._is_leader, self._leader_name = message.is_leader, message.leader_name
                 elif isinstance(message, EntryChunk):
                     await self._handle_chunk(entry, message)
+                elif isinstance(message, ReportAcknowledgement):
+                    self.reports.acknowledge_bytes(message.size_bytes)
+                    self.flush_pending()
                 else:
                     self._listener.handle_planner_message(self, message)
         finally:

@@ -221,9 +221,10 @@ class Frontend:
         self.received_report_count += 1
         self._reports.add_report(report)
         session.epoch = max(session.epoch, state.epoch)
-        forwarded_report = encode_report(report)
+        forwarded_report, is_origin = encode_report(report), session.connection.peer.role == "origin"
         for link in self.links:
-            link.pending.reports.append(forwarded_report)
+            if link.connection is not None:
+                link.reports.add_report(report, is_origin, forwarded_report)
         if state.blocked_channels:
             self.distributor.blocked_channels[node] = state.blocked_channels
         else:
@@ -235,7 +236,7 @@ class Frontend:
             self.distributor.waiting_nodes.add(node)
         else:
             self.distributor.waiting_nodes.discard(node)
-        if session.connection.peer.role == "origin" or state.quiet_sources:  # A failover or a verdict may wait for it.
+        if is_origin or state.quiet_sources:  # A failover or a verdict may wait for it.
             self._schedule_flush()
 
     def _charge_report(self, session: NodeSession, report: SequencedReport) -> bool:
@@ -278,7 +279,8 @@ class Frontend:
         assert link.connection is not None
         link.pending.connections = dict.fromkeys(self.distributor.sessions, True)
         link.pending.credentials = self._get_latest_credentials()
-        link.pending.reports = list(map(encode_report, self._reports.reports.values()))
+        for node, report in self._reports.reports.items():
+            link.reports.add_report(report, self.distributor.sessions[node].connection.peer.role == "origin")
         link.pending.receipts = list(self._receipts)
         link.pending.held_epochs = list({session.held_epoch for session in self._sessions.values()})
         if (builder := self.distributor.builder) is not None:

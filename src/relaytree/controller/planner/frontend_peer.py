@@ -9,11 +9,13 @@ from relaytree.controller.planner.saved_epochs import SavedEntry, SavedEpochs
 from relaytree.controller.timing import PLANNER_SILENCE_TIMEOUT_S, START_GRANT_INTERVAL_S, START_PLANNING_TIMEOUT_S
 from relaytree.model.control_messages import (
     PLANNER_HEARTBEAT_INTERVAL_S,
+    REPORT_WINDOW_SIZE_BYTES,
     ConfirmationBatch,
     EntryChunk,
     FrontendMessage,
     FrontendState,
     PlannerHeartbeat,
+    ReportAcknowledgement,
     StartGrant,
     StartRequest,
 )
@@ -76,6 +78,7 @@ class FrontendPeer:
         self._may_send_entries.set()
 
     async def _receive_messages(self, handle_state: Callable[[FrontendState], None]) -> None:
+        unacknowledged_bytes = 0
         while True:
             message = await self.connection.receive()
             if self.connection.is_closed:
@@ -93,6 +96,10 @@ class FrontendPeer:
                 self._confirmation_requests.update(message.confirmation_requests)
                 self._has_confirmation_requests.set()
             handle_state(message)
+            unacknowledged_bytes += sum(len(report.data) for report in message.reports)
+            if unacknowledged_bytes >= REPORT_WINDOW_SIZE_BYTES // 4:
+                self.connection.send(ReportAcknowledgement(unacknowledged_bytes))
+                unacknowledged_bytes = 0
             await asyncio.sleep(0)  # A backlog of batches must not delay the epoch log's heartbeats.
 
     async def _send_entries(self) -> None:

@@ -217,6 +217,8 @@ class PlannerReplica:
                 self._detector.set_suspicions(report.state.node, report.state.suspected_sources, is_blocked)
                 if sources := report.state.quiet_sources:
                     self._detector.record_silent_nodes(sources, self._clock.get_time_s(), report.state.node)
+                if report.lag_ms:
+                    self._detector.record_lag(report.state.node, report.lag_ms / 1000)
                 if report.cut_sites:
                     self._detector.record_cut_sites(report.state.node, report.cut_sites, self._clock.get_time_s())
         if state.delay_frame_counts:

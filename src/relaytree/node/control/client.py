@@ -3,16 +3,15 @@
 import asyncio
 import random
 import time
-from array import array
 from collections.abc import Callable
 from functools import partial
-from itertools import chain
 from typing import Protocol
 
 import msgspec
 
 from relaytree.model.confirmation_messages import Confirmation, ConfirmationRequest
 from relaytree.model.control_messages import (
+    MIN_REPORTED_LAG_S,
     REPORT_INTERVAL_S,
     DelayReport,
     Heartbeat,
@@ -31,6 +30,7 @@ from relaytree.model.node_plan import NodePlan, NodeUpdate, StaleIndexes, decomp
 from relaytree.model.reports import NodeReport
 from relaytree.model.token_bucket import TokenBucket
 from relaytree.node.control.peers import PeerService, TunnelRequest
+from relaytree.node.control.report_merging import pack_viewer_counts
 from relaytree.node.control.sessions import (
     RESPONSE_CHECK_INTERVAL_S,
     Connect,
@@ -53,7 +53,6 @@ URGENT_REPORTS_PER_S, URGENT_REPORT_BURST_COUNT = 8, 12
 DELAY_REPORT_INTERVAL_S = 5.0
 # Every planner replica sends its own probes through both frontends. Those within this time share one attempt.
 PROBE_SHARING_DURATION_S = 0.05
-MAX_REPORTED_VIEWER_COUNT = (1 << 30) - 1
 
 _ENCODED_HEARTBEAT = encode_message(Heartbeat())
 
@@ -239,14 +238,18 @@ class ControlClient:
 
     async def _send_periodic_reports(self) -> None:
         await asyncio.sleep(random.uniform(0, REPORT_INTERVAL_S))
+        lag_s = timer_delay_s = 0.0
         while True:
             for _ in range(round(DELAY_REPORT_INTERVAL_S / REPORT_INTERVAL_S)):
                 self._node.set_leader_contact(any(each.has_leader for each in self.pool.get_sessions()))
-                has_sent_report = self._send_report(is_snapshot=False, is_periodic=True)
+                has_sent_report = self._send_report(is_snapshot=False, is_periodic=True, lag_s=lag_s)
                 for session in self.pool.get_sessions():
-                    if not (has_sent_report and session.is_reporting):
+                    if not (has_sent_report and session.is_reporting and session.waiting_report is None):
                         self.pool.send_request(session, _ENCODED_HEARTBEAT)
+                due_time_s = self._loop.time() + REPORT_INTERVAL_S
                 await asyncio.sleep(REPORT_INTERVAL_S)
+                previous_delay_s, timer_delay_s = timer_delay_s, self._loop.time() - due_time_s
+                lag_s = min(previous_delay_s, timer_delay_s)  # One late timer is a pause, which is over.
             frame_counts = self._take_delay_histogram()
             sessions = [session for session in self.pool.get_sessions() if session.has_leader]
             if sessions and any(frame_counts):
@@ -303,7 +306,7 @@ class ControlClient:
         interval_s = max(MIN_URGENT_REPORT_INTERVAL_S, budget.compute_wait_s(1), self.pool.host_delay_s)
         self._next_urgent_report_time_s = now_s + interval_s
 
-    def _send_report(self, is_snapshot: bool, is_periodic: bool = False) -> bool:
+    def _send_report(self, is_snapshot: bool, is_periodic: bool = False, lag_s: float = 0.0) -> bool:
         """Send a report to each frontend that expects reports, unless nothing changed; return whether it was sent."""
         sessions = [session for session in self.pool.get_sessions() if session.is_reporting]
         if not sessions:
@@ -316,18 +319,18 @@ class ControlClient:
             self._is_verification_due.clear()
         viewer_counts, state.viewer_counts = state.viewer_counts, {}
         encoded_state = msgspec.msgpack.encode(state)
-        if not is_snapshot and not viewer_counts and encoded_state == self._previous_encoded_state:
+        lag_ms = round(1000 * lag_s) if lag_s >= MIN_REPORTED_LAG_S else 0
+        if not (is_snapshot or viewer_counts or lag_ms) and encoded_state == self._previous_encoded_state:
             return False
         self._sequence += 1
-        pairs = ((channel, min(count, MAX_REPORTED_VIEWER_COUNT)) for channel, count in viewer_counts.items())
-        report = SequencedReport(self._start_epoch, self._sequence, state, array("I", chain(*pairs)).tobytes())
-        report.is_periodic = is_periodic
+        report = SequencedReport(self._start_epoch, self._sequence, state, pack_viewer_counts(viewer_counts))
+        report.is_periodic, report.lag_ms = is_periodic, lag_ms
         if self._loop.time() < self._cut_sites_expiry_s:
             report.cut_sites = self._cut_sites
         encoded_report = encode_message(report)
         self._previous_encoded_state = encoded_state
         for session in sessions:
-            self.pool.send_request(session, encoded_report)
+            self.pool.send_report(session, report, encoded_report)
         return True
 
     def _answer_probe(self, session: Session, probe: Probe) -> None:

@@ -17,10 +17,17 @@ from typing import Protocol
 
 import structlog
 
-from relaytree.model.control_messages import NODE_SILENCE_TIMEOUT_S, REPORT_INTERVAL_S, Acknowledgement, MessageToNode
+from relaytree.model.control_messages import (
+    NODE_SILENCE_TIMEOUT_S,
+    REPORT_INTERVAL_S,
+    Acknowledgement,
+    MessageToNode,
+    SequencedReport,
+)
 from relaytree.model.neighbors import Neighbor
+from relaytree.node.control.report_merging import merge_reports
 from relaytree.runtime.config import Endpoint
-from relaytree.runtime.messages import MessageConnection, MessageError
+from relaytree.runtime.messages import MessageConnection, MessageError, encode_message
 
 SHORT_RESPONSE_TIMEOUT_S = 0.5
 SHORT_CONNECT_TIMEOUT_S = 0.7
@@ -66,6 +73,9 @@ class Session:
         self.is_rotated = False  # It works, and ends so that another frontend is tried.
         self.is_reporting = False  # The frontend asked for reports.
         self.request_times_s: deque[float] = deque()  # Of the unacknowledged requests.
+        # While the frontend is behind, the reports are merged until it has acknowledged this many more requests.
+        self.waiting_report: SequencedReport | None = None
+        self.awaited_request_count = 0
         self.response_timer: asyncio.TimerHandle | None = None
         self.missed_check_count = 0  # The checks that have found the oldest request overdue.
         self.last_response_time_s, self.min_response_time_s = math.inf, math.inf
@@ -168,6 +178,15 @@ class SessionPool:
         session.request_times_s.append(self._loop.time())
         if session.response_timer is None:
             self._start_response_timer(session, self._get_answer_timeout_s() + _TIMER_RESOLUTION_S)
+
+    def send_report(self, session: Session, report: SequencedReport, encoded_report: bytes) -> None:
+        """Send `report`, or keep it while the frontend is behind by `REPORT_INTERVAL_S`. A later one replaces it."""
+        if session.waiting_report is not None:
+            session.waiting_report = merge_reports(session.waiting_report, report)
+        elif session.get_waiting_time_s(self._loop.time()) > REPORT_INTERVAL_S:
+            session.waiting_report, session.awaited_request_count = report, len(session.request_times_s)
+        else:
+            self.send_request(session, encoded_report)
 
     @contextmanager
     def request_route(self, excluded_site: str) -> Iterator[asyncio.Future[Route]]:
@@ -352,6 +371,11 @@ class SessionPool:
             session.missed_check_count = 0
         if not session.request_times_s:
             session.cancel_response_timer()
+        if session.waiting_report is not None:
+            session.awaited_request_count -= 1
+            if not session.awaited_request_count:
+                self.send_request(session, encode_message(session.waiting_report))
+                session.waiting_report = None
         session.has_leader, session.is_cut_off = acknowledgement.has_leader, acknowledgement.is_cut_off
         session.is_throttled = acknowledgement.is_throttled
         for request, excluded_site in self._route_requests.items():
