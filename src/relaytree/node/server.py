@@ -53,7 +53,7 @@ class NodeApi:
         self.schedule_switchover = publishing.schedule_switchover
         self._listeners: InputListeners | None = None
         pool.create_protocol = self._create_protocol = partial(StreamProtocol, server, self._open_stream)
-        pool.requests.record_work = data_plane.record_deferrable_work
+        pool.requests.record_work = server.record_work = data_plane.record_deferrable_work
         pool.requests.is_forwarding_behind = data_plane.is_forwarding_behind
         self._recent_failures = RecentFailures()
         self._retries = RetryFilter(data_plane, server, pool, self._recent_failures.record_refusal)

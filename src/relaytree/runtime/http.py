@@ -31,6 +31,7 @@ from relaytree.runtime.metrics import Metrics
 from relaytree.runtime.request_bodies import report_body_errors
 from relaytree.runtime.request_pacer import RequestPacer
 from relaytree.runtime.request_reserve import RequestReserve
+from relaytree.runtime.route_budgets import RouteBudget
 
 Handler = Callable[[web.Request], Awaitable[web.StreamResponse]]
 
@@ -53,6 +54,9 @@ _LINGERING_TIME_S = 1.0
 _MAX_ANONYMOUS_SHARE, _REQUEST_DURATION_S = 0.5, 0.0002
 _MAX_VIEW_ERROR_SHARE = 0.2  # For failed requests with a valid `view` token, which every viewer has.
 _PACING_TIMEOUT_S = 4.0  # After this wait a request is answered, and its connection is closed to free it.
+# For the handlers of each role's routes; None is that of the public ones. Only an operator or an encoder waits for
+# longer than `_PACING_TIMEOUT_S`.
+_MAX_HANDLER_SHARES: dict[TokenRole | None, float] = {None: 0.2, "view": 0.25, "admin": 0.3, "publish": 0.5}
 _MAX_METRICS_SHARE = 0.1  # For rendering. Beyond it, a request gets the previous text.
 # Any page may read a viewer's response: the credential is a token that the page supplies, never a cookie.
 CORS_HEADERS = {"Access-Control-Allow-Origin": "*", "Access-Control-Expose-Headers": "*"}
@@ -155,6 +159,8 @@ class HttpServer:
         self._anonymous_pacer = RequestPacer(_MAX_ANONYMOUS_SHARE)
         self._anonymous_stream_pacer = RequestPacer(_MAX_ANONYMOUS_SHARE)  # Separate, so that it delays no probe.
         self._view_error_pacer = RequestPacer(_MAX_VIEW_ERROR_SHARE)
+        self._handler_pacers = {role: RequestPacer(share) for role, share in _MAX_HANDLER_SHARES.items()}
+        self.record_work: Callable[[float], None] = lambda _duration_s: None  # Gets the CPU time of paced handlers.
         self._metrics_pacer, self._metrics_text = RequestPacer(_MAX_METRICS_SHARE), b""
         self._rejection_log_bucket, self._unlogged_rejection_count = _create_request_bucket(limits), 0
         self._publisher_routes: set[web.AbstractRoute] = set()
@@ -191,10 +197,16 @@ class HttpServer:
 
         Public and `view` handlers of GET also receive HEAD. `view` routes allow cross-origin requests.
         """
+        budget = RouteBudget(self._handler_pacers[role], role == "publish", lambda time_s: self.record_work(time_s))
 
         async def handle_once(request: web.Request) -> web.StreamResponse:
             self._authorize(request, role)
-            return await handler(request)
+            try:
+                await budget.wait_for_turn(_PACING_TIMEOUT_S if role in (None, "view") else None)
+            except TimeoutError:
+                message = f"requests to this route have waited {_PACING_TIMEOUT_S:g} s for CPU time"
+                raise HttpError(429, "rate_limit", message) from None
+            return await budget.run_handler(handler(request), request.get(_VERIFICATION_DURATION_KEY, 0.0))
 
         async def authorize_and_handle(request: web.Request) -> web.StreamResponse:
             return await self.run_until_final(lambda: handle_once(request))

@@ -24,7 +24,7 @@ import uvloop
 
 from relaytree.node.io.message_pipe import MessagePipe
 from relaytree.node.io.tick import read_scheduler_times
-from relaytree.node.timing import HEARTBEAT_INTERVAL_S, REPAIR_DURATION_S
+from relaytree.node.timing import HEARTBEAT_INTERVAL_S, MAX_LATE_DURATION_S, REPAIR_DURATION_S
 from relaytree.runtime.process_control import call_prctl, ignore_group_signals
 
 REPORT_INTERVAL_S = HEARTBEAT_INTERVAL_S
@@ -109,18 +109,23 @@ class ChildProcess:
         self._connect_task = asyncio.create_task(connection)
         self.is_blocked = False  # Its report is overdue, although it neither runs nor waits for a CPU.
         self._runnable_times_s = deque[float](maxlen=_BLOCKED_INTERVAL_COUNT + 1)  # While a report is outstanding.
+        self._idle_count = 0  # The consecutive requests before which it neither sent nor read anything.
         # During its start: the requests until its latest progress, and those at which it was not blocked.
         self._progress_count = self._unblocked_count = 0
 
     def kill_if_silent(self, unanswered_count: int, has_reported: bool) -> bool:
         """Return whether the process was killed because `unanswered_count` report requests are too many.
 
-        Call this before each request. A starting process is silent only while it neither runs nor waits for its disk,
-        because a busy host or swapping prolongs its start.
+        Call this before each request. A process that works through a backlog of messages is not silent. A starting
+        one is silent only while it neither runs nor waits for its disk, because a busy host or swapping prolongs that.
         """
         has_progressed = self._sample_scheduler(unanswered_count)
+        self._idle_count = 0 if self.pipe.take_peer_progress() else self._idle_count + 1
         if has_reported:
-            is_silent = unanswered_count * REPORT_INTERVAL_S > SILENCE_TIMEOUT_S
+            is_silent = (
+                min(unanswered_count, self._idle_count) * REPORT_INTERVAL_S > SILENCE_TIMEOUT_S
+                or unanswered_count * REPORT_INTERVAL_S > MAX_LATE_DURATION_S
+            )
         else:
             self._progress_count = unanswered_count if has_progressed else self._progress_count
             self._unblocked_count += not self.is_blocked

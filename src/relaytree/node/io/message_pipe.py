@@ -29,17 +29,33 @@ class MessagePipe(asyncio.Protocol, Generic[_Received]):
         self._decoder = msgspec.msgpack.Decoder(received_type)
         self._handle_message, self._handle_close = handle_message, handle_close
         self._input, self._early_output = bytearray(), bytearray()
-        self.send_encoded: Callable[[bytes], None] = self._early_output.extend
+        self._transport: asyncio.WriteTransport | None = None
+        self._has_received = False
+        self._backlog_bytes = 0  # At the previous `take_peer_progress`, and if there was any, the later output.
 
     def send_message(self, message: object) -> None:
         self.send_encoded(encode_message(message))
 
+    def send_encoded(self, data: bytes) -> None:
+        if self._transport is None:
+            self._early_output += data
+        elif not self._transport.is_closing():
+            self._transport.write(data)
+            self._backlog_bytes += len(data) if self._backlog_bytes else 0
+
+    def take_peer_progress(self) -> bool:
+        """Return whether, since the previous call, the peer has sent anything or has read from a full socket."""
+        backlog_bytes = 0 if self._transport is None else self._transport.get_write_buffer_size()
+        has_progressed = self._has_received or backlog_bytes < self._backlog_bytes
+        self._has_received, self._backlog_bytes = False, backlog_bytes
+        return has_progressed
+
     def connection_made(self, transport: asyncio.WriteTransport) -> None:  # type: ignore[override]
-        self.send_encoded = lambda data: None if transport.is_closing() else transport.write(data)
+        self._transport = transport
         self.send_encoded(bytes(self._early_output))
 
     def data_received(self, data: bytes) -> None:
-        buffer = self._input
+        buffer, self._has_received = self._input, True
         buffer += data
         while len(buffer) >= _LENGTH_PREFIX.size:
             end = _LENGTH_PREFIX.size + _LENGTH_PREFIX.unpack_from(buffer)[0]

@@ -1,6 +1,6 @@
 """Commands from the relay process to a worker, and the worker's events. Both sides read the same monotonic clock.
 
-All worker processes receive the same commands, and each ignores the connections of the others.
+A command with `connection_id` or `pid` goes to that one worker process, and any other to all of them.
 """
 
 import msgspec

@@ -68,6 +68,7 @@ class WorkerPool:
         self._checked_pem: bytes | None = None
         self._certificate_pem: bytes | None = None
         self._connection_ids = itertools.count()
+        self._transports: dict[int, WorkerTransport] = {}  # Of all workers, by connection id.
         self._unsent_sockets: defaultdict[WorkerHandle, dict[int, socket.socket]] = defaultdict(dict)
         self._excess_transports: set[WorkerTransport] = set()  # Above the connection limit.
         self.requests = RequestQueue()
@@ -124,7 +125,7 @@ class WorkerPool:
         return Refusal("not_ready", "the HTTPS certificate has expired") if is_expired else None
 
     def _count_connections(self) -> int:
-        return sum(len(worker.transports) for worker in self.list_workers())
+        return len(self._transports)
 
     def set_polled(self, is_polled: bool) -> None:
         """While the caller polls with `accept_connections`, the listener is watched only to drain a long backlog."""
@@ -221,9 +222,28 @@ class WorkerPool:
         return process
 
     def _send_to_processes(self, batch: messages.CommandBatch) -> None:
-        data = encode_message(batch)
+        if all(type(command) is messages.WriteRecords for command in batch.commands):
+            data = encode_message(batch)
+            for process in self.processes:
+                process.child.pipe.send_encoded(data)
+            return
+        commands_by_pid: dict[int, list[messages.Command]] = {process.pid: [] for process in self.processes}
+        for command in batch.commands:
+            if (pid := self._find_recipient_pid(command)) is None:
+                for commands in commands_by_pid.values():
+                    commands.append(command)
+            elif pid in commands_by_pid:
+                commands_by_pid[pid].append(command)
         for process in self.processes:
-            process.child.pipe.send_encoded(data)
+            if commands := commands_by_pid[process.pid]:
+                process.child.pipe.send_message(messages.CommandBatch(batch.time_s, commands, batch.send_time_s))
+
+    def _find_recipient_pid(self, command: messages.Command) -> int | None:
+        """Return None for a command to all processes, and 0 if its connection has closed."""
+        if (connection_id := getattr(command, "connection_id", None)) is None:
+            return getattr(command, "pid", None)
+        transport = self._transports.get(connection_id)
+        return 0 if transport is None else transport.worker.pid
 
     def _send_sockets(self) -> None:
         for worker, sockets in list(self._unsent_sockets.items()):
@@ -250,7 +270,7 @@ class WorkerPool:
     def _add_transport(self, transport: WorkerTransport, client_socket: socket.socket) -> None:
         worker, connection_id = transport.worker, transport.connection_id
         worker.transports[connection_id], worker.new_transports[transport] = transport, None
-        self._unsent_sockets[worker][connection_id] = client_socket
+        self._transports[connection_id], self._unsent_sockets[worker][connection_id] = transport, client_socket
 
     def _is_unsent(self, transport: WorkerTransport) -> bool:
         """Return whether the worker lacks the socket, and so would ignore a command for it."""
@@ -307,7 +327,7 @@ class WorkerPool:
                 self.requests.add_event(transport, event.data if isinstance(event, messages.Received) else None, now_s)
 
     def _remove_transport(self, transport: WorkerTransport) -> None:
-        del transport.worker.transports[transport.connection_id]
+        del transport.worker.transports[transport.connection_id], self._transports[transport.connection_id]
         transport.worker.new_transports.pop(transport, None)
         self._excess_transports.discard(transport)
 

@@ -29,6 +29,7 @@ if TYPE_CHECKING:
 MAX_UNSENT_KERNEL_BYTES = 128 << 10
 _SAMPLED_SOCKET_COUNT = 16  # Per report.
 _MAX_SMALL_STREAM_COUNT = 16
+MAX_UNREAD_RESPONSE_BYTES = 256 << 20  # Of the relay process's responses that wait for their clients to read.
 MIN_SAMPLED_STREAM_COUNT = 32  # Fewer streams say little about the edge's own network.
 
 
@@ -47,6 +48,7 @@ class Worker:
         self._hls = HlsCache(self._frame_memory, self._add_event, self._pass_on_input, self._scheduler.record_responses)
         self._connections: dict[int, Connection] = {}
         self._streams: dict[int, Connection] = {}
+        self._unread_response_bytes: dict[Connection, int] = {}  # Oldest first.
         self._groups = self._scheduler.groups
         self._events: list[Event] = []
         self._create_session: Callable[[], TlsSession | None] = lambda: None
@@ -84,6 +86,7 @@ class Worker:
     def handle_closed(self, connection: Connection) -> None:
         del self._connections[connection.id]
         self._hls.clients.pop(connection.id, None)
+        self._unread_response_bytes.pop(connection, None)
         self._stop_stream(connection)
         self._add_event(messages.Closed(connection.id))
 
@@ -94,6 +97,7 @@ class Worker:
         elif isinstance(command, messages.RequestReport):
             self._hls.remove_expired_entries(time.monotonic())
             self._groups.release_frames(time_s)
+            self._limit_unread_responses()
             self._send_report(command.number)
         elif isinstance(command, messages.Adopt):
             if command.pid == os.getpid():
@@ -109,6 +113,9 @@ class Worker:
         self._groups.demote_stream(connection)
         if isinstance(command, messages.Write):
             connection.send_segments(split_segments(command.data))
+            if connection.is_blocked and connection.descriptor >= 0:
+                sizes_bytes = self._unread_response_bytes
+                sizes_bytes[connection] = sizes_bytes.get(connection, 0) + len(command.data)
         elif isinstance(command, messages.WriteToStream):
             if connection.id in self._streams:
                 connection.chunks.append(Chunk(command.data, time_s))
@@ -128,6 +135,16 @@ class Worker:
             connection.close()
         else:
             connection.resume_reading()
+
+    def _limit_unread_responses(self) -> None:
+        sizes_bytes = {
+            connection: size for connection, size in self._unread_response_bytes.items() if connection.is_blocked
+        }
+        self._unread_response_bytes, excess_bytes = sizes_bytes, sum(sizes_bytes.values()) - MAX_UNREAD_RESPONSE_BYTES
+        while excess_bytes > 0:
+            connection, size_bytes = next(iter(sizes_bytes.items()))
+            excess_bytes -= size_bytes
+            connection.abort()
 
     def _adopt_connections(self, connection_ids: list[int]) -> None:
         descriptors = socket.recv_fds(self._descriptor_socket, 1, len(connection_ids))[1]
