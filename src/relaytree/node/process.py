@@ -17,10 +17,12 @@ from relaytree.node.control.client import run_control_connection
 from relaytree.node.control.peers import PeerService
 from relaytree.node.control.standby_publishers import StandbyPublishers
 from relaytree.node.control.switchover_requests import SwitchoverRequests
+from relaytree.node.io.message_pipe import MessagePipe
 from relaytree.node.io.transport import NetworkNode
 from relaytree.node.server import serve_api
 from relaytree.runtime.config import ProcessOptions, load_config, load_process_config
 from relaytree.runtime.logs import EventLog, configure_logging, flush_logs, reopen_event_logs_on_sighup
+from relaytree.runtime.tasks import has_interrupted_core
 
 # Net allocations between collections. Frames are tracked objects that expire in batches; below the size of a batch,
 # the collector would traverse the whole replay buffer every few seconds and find nothing.
@@ -103,8 +105,10 @@ async def _drain_node(node: NetworkNode, count_remaining: Callable[[], int], sig
 
 
 def _handle_loop_exception(loop: asyncio.AbstractEventLoop, context: dict[str, Any]) -> None:
-    """Stop the process if a callback raised an exception: the state is then unknown, and children repair a crash."""
+    """Implements the table of `runtime.tasks`. The state is then unknown, and children repair a crash."""
     loop.default_exception_handler(context)
-    if "handle" in context:
+    error = context.get("exception")
+    is_worker_event = isinstance(context.get("protocol"), MessagePipe) and not isinstance(error, OSError)
+    if "handle" in context or is_worker_event or (error is not None and has_interrupted_core(error)):
         flush_logs()
         os._exit(1)

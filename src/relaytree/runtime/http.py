@@ -32,6 +32,7 @@ from relaytree.runtime.request_bodies import report_body_errors
 from relaytree.runtime.request_pacer import RequestPacer
 from relaytree.runtime.request_reserve import RequestReserve
 from relaytree.runtime.route_budgets import RouteBudget
+from relaytree.runtime.tasks import escalate_core_error
 
 Handler = Callable[[web.Request], Awaitable[web.StreamResponse]]
 
@@ -417,6 +418,9 @@ class HttpServer:
             status, reason = error.status, error.reason.lower().replace(" ", "_")
             message = f"{request.method} {request.path[:200]}: {error.text}"
             allow_header = {name: error.headers[name] for name in (hdrs.ALLOW,) if name in error.headers}
+        except Exception as error:
+            escalate_core_error(error)
+            raise
         _, headers, body = self.encode_error(HttpError(status, reason, message))
         if not has_epoch and request.path == _STATUS_PATH:
             body = msgspec.json.encode({"reason": reason, "message": message} | self._initial_status)

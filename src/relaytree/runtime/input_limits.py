@@ -18,9 +18,8 @@ from collections.abc import Callable
 from enum import Enum, auto
 from typing import Any, cast
 
-import structlog
-
 from relaytree.model.token_bucket import TokenBucket
+from relaytree.runtime.tasks import report_client_error
 
 MAX_UNAUTHENTICATED_BYTES = 128 << 20
 LIMITS_KEY = "limited_connection"  # For `get_extra_info`, which also passes through TLS.
@@ -36,8 +35,6 @@ MIN_DIRECT_BYTES = round(_READ_DURATION_S / _AUTHENTICATED_BYTE_DURATION_S)
 _MAX_READ_DURATION_S = 0.005  # A longer read has included a garbage collection, which its connection did not cause.
 _MAX_BURST_DURATION_S = 4 * _MAX_READ_DURATION_S
 _TIMER_RESOLUTION_S = 0.001
-
-_logger = structlog.get_logger()
 
 
 class CpuBudget:
@@ -249,7 +246,7 @@ class LimitedConnection(asyncio.BufferedProtocol):
             else:
                 self._protocol.data_received(data)
         except Exception as error:  # As with a transport of the event loop, only this connection fails.
-            _logger.warning("protocol_failed", error=type(error).__name__)  # Its text may quote a token.
+            report_client_error("protocol_failed", error)
             self.abort()
         duration_s = min(time.thread_time() - start_time_s, _MAX_READ_DURATION_S) + _READ_DURATION_S
         if self._state is not _AUTHENTICATED:

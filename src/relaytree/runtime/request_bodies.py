@@ -14,6 +14,7 @@ from aiohttp.http_exceptions import BadHttpMessage, HttpProcessingError
 
 from relaytree.runtime.chunked_bodies import ChunkDecoder
 from relaytree.runtime.input_limits import LIMITS_KEY, InputState, LimitedConnection
+from relaytree.runtime.tasks import escalate_core_error
 
 MAX_HEADERS_BYTES = 32 << 10  # aiohttp limits only each line and their number, which allows 1 MiB.
 _REQUEST_DURATION_S = 0.0002  # An estimate for routing and answering.
@@ -79,6 +80,7 @@ class _BodyFeeder:
         return True
 
     def _fail_handler(self, error: Exception) -> None:
+        escalate_core_error(error)
         if not self.result.done():
             self.result.set_exception(error)
 

@@ -7,6 +7,8 @@ import socket
 from dataclasses import dataclass, field
 from typing import Any
 
+from relaytree.runtime.tasks import start_task
+
 # A connection waits this long for a new lookup, and then uses the previous result.
 _REFRESH_TIMEOUT_S = 0.05
 
@@ -26,6 +28,8 @@ class _Lookup:
         except OSError as error:
             self.error = str(error)
             self.is_answered |= error.errno != socket.EAI_AGAIN
+        except UnicodeError as error:  # A label is empty or too long.
+            self.error, self.is_answered = str(error), True
 
 
 _lookups: dict[tuple[str, int], _Lookup] = {}
@@ -47,7 +51,7 @@ async def resolve_host(host: str, port: int) -> list[Any]:
         return [(str(ipaddress.ip_address(host)), port)]
     lookup = _lookups.setdefault((host, port), _Lookup())
     if lookup.task is None or lookup.task.done():
-        lookup.task = asyncio.create_task(lookup.refresh_addresses(host, port))
+        lookup.task = start_task(lookup.refresh_addresses(host, port))
         await asyncio.wait([lookup.task], timeout=_REFRESH_TIMEOUT_S)
     if not lookup.addresses:
         await asyncio.wait([lookup.task])

@@ -13,6 +13,7 @@ from relaytree.model.origin_assignment import FinalSequence
 from relaytree.node.control.peers import MAX_BATCH_COUNT, PeerConnection, PeerService, SwitchoverRequest
 from relaytree.node.core.origin.origin_switchover import OriginSwitchovers
 from relaytree.node.timing import CHECK_INTERVAL_S, CHILD_TIMEOUT_S, MIN_RETRY_DELAY_S, PARENT_TIMEOUT_S
+from relaytree.runtime.tasks import start_task
 
 _REQUEST_INTERVAL_S = CHECK_INTERVAL_S / 2
 
@@ -67,7 +68,7 @@ class SwitchoverRequests:
             connection = await self._peers.send_request(name, address, SwitchoverRequest(self._plan.index))
         with closing(connection):
             connection.enable_full_duplex(is_client=True)
-            receiver = asyncio.create_task(receive_answers())
+            receiver = start_task(receive_answers())
             try:
                 while not receiver.done():
                     send_times_s.append(time.monotonic())

@@ -11,6 +11,7 @@ from aiohttp import hdrs, web
 
 from relaytree.node.ingest.channel_input import PUBLISHER_IDLE_TIMEOUT_S
 from relaytree.runtime.http import HANDLER_ERRORS, HttpError
+from relaytree.runtime.tasks import report_client_error, start_task
 
 ReadChunk = Callable[[], Awaitable[bytes]]  # Returns no bytes at the end of the body.
 FeedBody = Callable[[Callable[[bytes], bool]], Awaitable[bool]]  # Like `feed_request_body`.
@@ -31,7 +32,7 @@ class _Upload:
     def __init__(self, serve_body: ServeBody) -> None:
         self._chunks = asyncio.Queue[bytes](1)
         self._error: Exception | None = None
-        self._task = asyncio.create_task(self._serve_until_error(serve_body))
+        self._task = start_task(self._serve_until_error(serve_body))
 
     async def write_chunk(self, chunk: bytes) -> None:
         if self._error is None:
@@ -56,6 +57,9 @@ class _Upload:
             raise HttpError(408, "request_timeout", f"no data has arrived for {PUBLISHER_IDLE_TIMEOUT_S:g} s")
         except HANDLER_ERRORS as error:
             self._error = error
+        except Exception as error:
+            report_client_error("upload_failed", error)
+            self._error = HttpError(500, "internal_server_error", "the origin has failed to process the stream")
         if self._chunks.full():  # A request may wait in `write_chunk`.
             self._chunks.get_nowait()
 

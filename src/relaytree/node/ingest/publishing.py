@@ -38,6 +38,7 @@ from relaytree.node.requests import get_unready_reason, resolve_channel
 from relaytree.node.timing import CHECK_INTERVAL_S
 from relaytree.runtime.http import HANDLER_ERRORS, HttpError, create_json_response, describe_error, read_token
 from relaytree.runtime.request_bodies import feed_request_body
+from relaytree.runtime.tasks import start_task
 
 _TIMER_RESOLUTION_S = 0.002
 _TCP_INFO_SEND_AGE = struct.Struct("=44xI")  # tcpi_last_data_sent, which starts when the connection is established.
@@ -164,7 +165,7 @@ class PublishingService:
         monitored.protocol, monitored.sender = sender.protocol, sender.address
         resources.enter_context(monitored.track_counts(partial(_get_counts, publication, segmenter)))
         if sender.token is not None:
-            resources.callback(asyncio.create_task(self._check_token(sender.token, publication.abort)).cancel)
+            resources.callback(start_task(self._check_token(sender.token, publication.abort)).cancel)
         try:
             async with publication.timeout:
                 # An encoder can take seconds until its first frame, and that silence would cause a takeover.

@@ -11,6 +11,7 @@ from relaytree.node.core.streams.feed import ChannelFeed
 from relaytree.node.core.streams.viewer import Viewer
 from relaytree.node.output.responses import RecordResponse
 from relaytree.node.output.steering import Router
+from relaytree.runtime.tasks import start_task
 
 # Each move is a request and a replay, so an edge invites this share of its streams per minute, after a first one.
 MAX_INVITED_SHARE_PER_MINUTE = 0.001
@@ -31,7 +32,7 @@ class Invitations:
     def start_checks(self) -> None:
         """Check at intervals for as long as the edge has subscriptions."""
         if self._task is None or self._task.done():
-            self._task = asyncio.create_task(self._run_checks())
+            self._task = start_task(self._run_checks())
 
     async def invite_viewers(self, now_s: float) -> None:
         """Invite whole audiences, smallest first, because a branch closes only with its last viewer."""

@@ -8,7 +8,7 @@ import asyncio
 import math
 import random
 import time
-from collections.abc import Awaitable, Callable, Collection, Sequence
+from collections.abc import Awaitable, Callable, Collection, Coroutine, Sequence
 
 from yarl import URL
 
@@ -16,6 +16,7 @@ from relaytree.model.errors import InputError
 from relaytree.model.node_plan import BACKUP_TREE, NO_NODE, NodePlan
 from relaytree.model.steering import SMALL_CHANNEL_SHARE, compute_viewer_share, order_overflow_edges
 from relaytree.runtime.http import parse_integer
+from relaytree.runtime.tasks import start_task
 
 MAX_REDIRECT_COUNT = 3  # ffmpeg follows 8, and VLC 5.
 PROBE_TIMEOUT_S = 0.25  # Also how long an answer is reused.
@@ -29,7 +30,7 @@ _SLOW_PROBE_DURATION_S = PROBE_TIMEOUT_S / 5
 
 # Takes an edge and a timeout. Returns the free share of that edge's viewer capacity, or None if it has failed.
 # The share of an overloaded edge is negated.
-ProbeEdge = Callable[[int, float], Awaitable[float | None]]
+ProbeEdge = Callable[[int, float], Coroutine[None, None, float | None]]
 # Takes an edge, a channel and a timeout. Returns whether that edge holds capacity for a viewer; None if it is silent.
 ReserveCapacity = Callable[[int, int, float], Awaitable[bool | None]]
 
@@ -163,7 +164,7 @@ class Router:
             (own_share := loop.create_future()).set_result(self._get_free_share())
             return own_share
         if edge not in self._probes:
-            self._probes[edge] = probe = asyncio.ensure_future(self._probe_edge(edge, PROBE_TIMEOUT_S))
+            self._probes[edge] = probe = start_task(self._probe_edge(edge, PROBE_TIMEOUT_S))
             probe.add_done_callback(lambda _: loop.call_later(PROBE_TIMEOUT_S, self._discard_probe, edge))
         return self._probes[edge]
 

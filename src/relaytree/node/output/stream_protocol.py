@@ -14,7 +14,6 @@ from email.utils import formatdate
 from http.client import responses
 from urllib.parse import unquote
 
-import structlog
 from aiohttp import EMPTY_PAYLOAD, HttpVersion11, hdrs, web
 from aiohttp.base_protocol import BaseProtocol
 from aiohttp.http import HttpProcessingError, HttpRequestParser
@@ -34,6 +33,7 @@ from relaytree.runtime.http import (
     read_token,
 )
 from relaytree.runtime.input_limits import LIMITS_KEY
+from relaytree.runtime.tasks import report_client_error, start_task
 
 STREAM_ROUTE = r"/v1/{collection:channels|watch}/{channel:[^/]+}/{resource:frames|stream\.ts|index\.m3u8}"
 SESSION_RESOURCE = "index.m3u8"
@@ -43,8 +43,6 @@ _REQUEST_PREFIXES = (b"GET /v1/channels/", b"GET /v1/watch/")
 _LAST_CHUNK = b"0\r\n\r\n"
 # The connection closes after these refusals, so that a client's pool does not take the retry to the same edge.
 _EDGE_FAILURE_REASONS = frozenset({"unreachable", "not_ready", "draining", "shutdown"})
-
-_logger = structlog.get_logger()
 
 
 @dataclass(slots=True)
@@ -160,7 +158,7 @@ class StreamProtocol(asyncio.Protocol):
         self.answer_request(is_persistent, *self._server.encode_error(error))
 
     def _start_request(self, request: StreamRequest, permission: Permission | None) -> None:
-        self._is_busy, self._task = True, asyncio.create_task(self._handle_request(request, permission))
+        self._is_busy, self._task = True, start_task(self._handle_request(request, permission))
 
     async def _handle_request(self, request: StreamRequest, permission: Permission | None) -> None:
         try:
@@ -175,8 +173,8 @@ class StreamProtocol(asyncio.Protocol):
             if status == 503:
                 self._server.view_reserve.record_refusal(request.channel_name, time.monotonic())
             self.answer_request(request.is_persistent, status, headers, body, request.is_head)
-        except Exception:  # As in aiohttp, only this connection fails.
-            _logger.exception("stream_request_failed")
+        except Exception as error:
+            report_client_error("stream_request_failed", error)
             self.transport.close()
         finally:
             self._task = None

@@ -26,6 +26,7 @@ from relaytree.node.workers.request_queue import EVENT_DURATION_S, RequestQueue
 from relaytree.node.workers.worker import MAX_UNSENT_KERNEL_BYTES
 from relaytree.runtime.http import ListenerSettings
 from relaytree.runtime.https_certificate import check_handshake
+from relaytree.runtime.tasks import start_task
 
 # The kernel closes a connection that accepts nothing for this long. Until then a stalled viewer can read `end`.
 STALLED_CONNECTION_TIMEOUT_S = 120.0
@@ -430,7 +431,7 @@ class WorkerPool:
         if failure is not None:
             self._reassign_unsent_sockets(process)
         self._drop_connections(process)
-        task = asyncio.create_task(self._stop_process(process, failure))
+        task = start_task(self._stop_process(process, failure))
         self._stop_tasks.add(task)
         task.add_done_callback(self._stop_tasks.remove)
 

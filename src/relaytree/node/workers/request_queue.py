@@ -10,12 +10,11 @@ from collections import deque
 from collections.abc import Callable
 from functools import partial
 
-import structlog
-
 from relaytree.node.io.tick import read_scheduler_times
 from relaytree.node.timing import MAX_ADMISSION_LAG_S, RECOVERY_BOUND_S, REPAIR_DURATION_S
 from relaytree.node.workers.handle import WorkerTransport
 from relaytree.runtime.input_limits import CpuBudget
+from relaytree.runtime.tasks import report_client_error
 
 # In the long run, requests raise the share of the time that the process runs or waits for a CPU up to this.
 MAX_CPU_SHARE = 0.8
@@ -34,8 +33,6 @@ _BUSY_INTERVAL_S = 0.005
 QUEUE_TIMEOUT_S = REPAIR_DURATION_S
 _EXPIRED_BATCH_DURATION_S = 0.005
 _INCOMPLETE_INPUT_SHARE = 0.1
-
-_logger = structlog.get_logger()
 
 
 def _read_runnable_time_s() -> float:
@@ -102,5 +99,5 @@ def _dispatch_event(transport: WorkerTransport, data: bytes | None, time_s: floa
     try:
         transport.receive_data(data, time_s)
     except Exception as error:  # As with a transport of the event loop, only this connection fails.
-        _logger.warning("http_protocol_failed", error=type(error).__name__)  # Its text may quote a token.
+        report_client_error("http_protocol_failed", error)
         transport.close()

@@ -9,6 +9,7 @@ import structlog
 from relaytree.node.ingest.channel_input import Role
 from relaytree.node.ingest.publishing import PublishingService, Sender
 from relaytree.runtime.http import HANDLER_ERRORS, HttpError, describe_error
+from relaytree.runtime.tasks import escalate_core_error, report_client_error, start_task
 
 _logger = structlog.get_logger()
 
@@ -20,7 +21,7 @@ class Session:
         self._chunks = deque[bytes]()
         self._is_ended = False
         self._receiver: tuple[Callable[[bytes], bool], asyncio.Future[bool]] | None = None
-        self.task = asyncio.create_task(self._publish_stream(publishing, channel_name, role, sender))
+        self.task = start_task(self._publish_stream(publishing, channel_name, role, sender))
 
     def push_chunk(self, chunk: bytes) -> None:
         self._chunks.append(chunk)
@@ -40,6 +41,7 @@ class Session:
                     result.set_result(True)
                     return
         except Exception as error:  # The task raises it.
+            escalate_core_error(error)
             result.set_exception(error)
         else:
             if self._is_ended:
@@ -57,6 +59,8 @@ class Session:
             await publishing.serve_listener_stream(name, role, sender, self._feed_body)
         except HANDLER_ERRORS as error:
             log_rejection(name, sender.address, HttpError(*describe_error(error)))
+        except Exception as error:
+            report_client_error("publisher_failed", error)
 
 
 def log_rejection(channel_name: str, address: str | None, error: HttpError) -> None:
