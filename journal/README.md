@@ -118,6 +118,8 @@ at that time, so a later entry can replace its mechanism or its figures. The [ma
 - [Signed tokens and rotation](credentials.md)
 - [A revocation is a version, not a list](revocation.md)
 - [Budgets for unauthenticated input](input-limits.md)
+- [Floods of connections](connection-floods.md)
+- [Which exceptions stop a node](failure-policy.md)
 - [What the code assumes about its platform](platform-assumptions.md)
 - [A new user's trial, and the code's assumptions about its platform](new-user-trial.md)
 

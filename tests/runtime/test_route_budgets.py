@@ -52,12 +52,13 @@ async def compute_after_suspension(request):
 @pytest.mark.parametrize(
     ("role", "handler"), [*((role, compute_response) for role in (None, *ROLES)), ("admin", compute_after_suspension)]
 )
-async def test_expensive_handler_gets_a_bounded_share_of_the_time(role, handler):
+async def test_expensive_handler_gets_a_bounded_share_of_the_time(monkeypatch, role, handler):
+    monkeypatch.setattr(http, "_MAX_HANDLER_SHARES", dict.fromkeys((None, *ROLES), 0.05), raising=False)
     async with serve_routes(role, expensive=handler) as fetch_status:
         start_time_s = time.monotonic()
-        for _ in range(10):
+        for _ in range(4):
             assert await asyncio.gather(*(fetch_status("expensive") for _ in range(4))) == [200] * 4
-        assert 40 * HANDLER_DURATION_S / (time.monotonic() - start_time_s) < 0.6
+        assert 16 * HANDLER_DURATION_S / (time.monotonic() - start_time_s) < 0.1
 
 
 async def test_size_of_a_response_is_charged(monkeypatch):

@@ -123,6 +123,7 @@ class NodeApi:
     async def _open_stream(
         self, request: StreamRequest, permission: Permission, protocol: StreamProtocol
     ) -> str | None:
+        self._pool.record_authentication(protocol.transport.connection_id)
         try:
             if request.resource == SESSION_RESOURCE:
                 return await self._hls.open_session(request, permission, protocol)

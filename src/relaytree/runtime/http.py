@@ -25,7 +25,7 @@ from relaytree.runtime.config import CA_CERTIFICATE_FILE, ClusterConfig, Process
 from relaytree.runtime.excess_connections import ExcessConnection
 from relaytree.runtime.https_certificate import ServerCertificate
 from relaytree.runtime.input_limits import LIMITS_KEY, InputBudgets, InputState, LimitedConnection
-from relaytree.runtime.limits import raise_descriptor_limit
+from relaytree.runtime.limits import RESERVED_DESCRIPTOR_COUNT, raise_descriptor_limit
 from relaytree.runtime.listeners import create_listener
 from relaytree.runtime.metrics import Metrics
 from relaytree.runtime.request_bodies import report_body_errors
@@ -39,10 +39,11 @@ Handler = Callable[[web.Request], Awaitable[web.StreamResponse]]
 PERMISSION_KEY = web.RequestKey("permission", Permission)  # Set on each request to a route that has a role.
 _VERIFICATION_DURATION_KEY = web.RequestKey("verification_duration_s", float)  # The CPU time of `authorize_token`.
 _BODY_TIMEOUT_KEY = web.AppKey("body_timeout_s", float)
+# For `get_extra_info`: a function of a `StartListening` that each request with a valid token calls.
+RECORD_AUTHENTICATION_KEY = "record_authentication"
 MAX_INTEGER_PARAMETER = (1 << 64) - 1
-# Descriptors that HTTP connections leave free for overlay links, control connections and files.
-_RESERVED_DESCRIPTOR_COUNT = 512
 _LISTEN_BACKLOG = 4096
+_MIN_UNAUTHENTICATED_COUNT = 1024  # Of connections. Beyond this and half of the limit, the oldest is closed.
 _STATUS_PATH = "/v1/status"
 _HEALTH = {"status": "alive"}
 _METRICS_HEADERS = {"Content-Type": "text/plain; version=0.0.4; charset=utf-8"}
@@ -89,6 +90,7 @@ class ListenerSettings:
     max_connection_count: int
     limit_refusal: Refusal  # For further connections.
     max_excess_count: int  # Of those at a time. More wait in the listener's backlog.
+    max_unauthenticated_count: int
 
 
 # Takes over a listening socket: it accepts the connections, and terminates their TLS. Its result counts them.
@@ -250,7 +252,7 @@ class HttpServer:
     ) -> int:
         """Listen on `address` (host:port) and return the port."""
         descriptor_limit = raise_descriptor_limit()
-        max_connection_count = min(self.limits.max_connection_count, descriptor_limit - _RESERVED_DESCRIPTOR_COUNT)
+        max_connection_count = min(self.limits.max_connection_count, descriptor_limit - RESERVED_DESCRIPTOR_COUNT)
         await self._runner.setup()
         free_connection_count = 0  # A lower bound.
 
@@ -273,10 +275,10 @@ class HttpServer:
         except OSError as error:
             raise OperationError(f"cannot listen for HTTP on {address}: {error.strerror}") from error
         port = int(listener.getsockname()[1])
+        self._input_budgets.max_count = max(max_connection_count // 2, _MIN_UNAUTHENTICATED_COUNT)
         if start_listening is not None:
-            settings = ListenerSettings(
-                certificate, max_connection_count, limit_refusal, _RESERVED_DESCRIPTOR_COUNT // 4
-            )
+            counts = RESERVED_DESCRIPTOR_COUNT // 4, self._input_budgets.max_count
+            settings = ListenerSettings(certificate, max_connection_count, limit_refusal, *counts)
             self._count_connections = start_listening(listener, settings)
         else:
             get_context = None if certificate is None else certificate.get_context
@@ -375,6 +377,8 @@ class HttpServer:
                 request[_VERIFICATION_DURATION_KEY] = duration_s = time.thread_time() - start_time_s
                 if (connection := request.get_extra_info(LIMITS_KEY)) is not None:
                     connection.record_work(duration_s)
+            if (record_authentication := request.get_extra_info(RECORD_AUTHENTICATION_KEY)) is not None:
+                record_authentication()
             if connection is not None:
                 is_trusted = required_role != "view"  # Every viewer has that token.
                 connection.set_state(InputState.AUTHENTICATED if is_trusted else InputState.UNAUTHENTICATED)

@@ -12,6 +12,8 @@ Input beyond a budget is not read, so it waits in the kernel and TCP slows its s
 """
 
 import asyncio
+import socket
+import sys
 import time
 from collections import OrderedDict
 from collections.abc import Callable
@@ -37,13 +39,22 @@ _MAX_BURST_DURATION_S = 4 * _MAX_READ_DURATION_S
 _TIMER_RESOLUTION_S = 0.001
 
 
+def get_client_key(address: Any) -> bytes:
+    """Return the IPv4 address or the IPv6 subnet of the socket address `address`, which may be None."""
+    host: str = address[0] if address else ""
+    return host.encode() if "." in host or not host else socket.inet_pton(socket.AF_INET6, host.partition("%")[0])[:8]
+
+
 class CpuBudget:
-    """Calls its waiters in order, at a rate at which the recorded work takes `max_share` of the time."""
+    """Calls its waiters at a rate at which the recorded work takes `max_share` of the time.
+
+    Clients take turns, and the waiters of one client are called in order.
+    """
 
     def __init__(self, max_share: float) -> None:
         self._bucket = TokenBucket(time.monotonic(), _MAX_BURST_DURATION_S)
         self._bucket.rate = max_share
-        self._waiters: OrderedDict[Callable[[], None], None] = OrderedDict()
+        self._waiters: OrderedDict[bytes, OrderedDict[Callable[[], None], None]] = OrderedDict()  # By client.
         self._timer: asyncio.TimerHandle | None = None
 
     def is_available(self) -> bool:
@@ -53,19 +64,16 @@ class CpuBudget:
         """A negative `duration_s` is a refund."""
         self._bucket.consume_tokens(time.monotonic(), duration_s)
 
-    def add_waiter(self, callback: Callable[[], None]) -> None:
-        self._waiters[callback] = None
+    def add_waiter(self, callback: Callable[[], None], client_key: bytes) -> None:
+        self._waiters.setdefault(client_key, OrderedDict())[callback] = None
         if self._timer is None:
             self._set_timer()
 
-    def remove_waiter(self, callback: Callable[[], None]) -> None:
-        self._waiters.pop(callback, None)
-
-    async def wait_until_available(self) -> None:
-        if not self.is_available():
-            event = asyncio.Event()
-            self.add_waiter(event.set)
-            await event.wait()
+    def remove_waiter(self, callback: Callable[[], None], client_key: bytes) -> None:
+        if (callbacks := self._waiters.get(client_key)) is not None:
+            callbacks.pop(callback, None)
+            if not callbacks:
+                del self._waiters[client_key]
 
     def _set_timer(self) -> None:
         delay_s = self._bucket.compute_wait_s(0) + _TIMER_RESOLUTION_S
@@ -74,7 +82,11 @@ class CpuBudget:
     def _call_waiters(self) -> None:
         end_time_s = time.monotonic() + _MAX_BURST_DURATION_S  # Refunds must not prolong this call.
         while self._waiters and (now_s := time.monotonic()) < end_time_s and self._bucket.refill_tokens(now_s) >= 0:
-            self._waiters.popitem(last=False)[0]()
+            client_key, callbacks = self._waiters.popitem(last=False)
+            callback, _ = callbacks.popitem(last=False)
+            if callbacks:
+                self._waiters[client_key] = callbacks
+            callback()
         self._timer = None
         if self._waiters:
             self._set_timer()
@@ -89,11 +101,12 @@ class InputBudgets:
         self.read_buffer = memoryview(bytearray(_AUTHENTICATED_READ_BYTES))
         self._sizes_bytes: OrderedDict[LimitedConnection, int] = OrderedDict()  # Oldest first.
         self._total_size_bytes = 0
+        self.max_count = sys.maxsize  # Of the connections that hold memory.
 
     def add_memory(self, connection: "LimitedConnection", size_bytes: int) -> None:
         self._sizes_bytes[connection] = self._sizes_bytes.get(connection, 0) + size_bytes
         self._total_size_bytes += size_bytes
-        while self._total_size_bytes > MAX_UNAUTHENTICATED_BYTES:
+        while self._total_size_bytes > MAX_UNAUTHENTICATED_BYTES or len(self._sizes_bytes) > self.max_count:
             next(iter(self._sizes_bytes)).abort()
 
     def release_memory(self, connection: "LimitedConnection") -> None:
@@ -128,6 +141,7 @@ class LimitedConnection(asyncio.BufferedProtocol):
 
     def connection_made(self, transport: asyncio.BaseTransport) -> None:
         self.transport = cast(asyncio.Transport, transport)
+        self._client_key = get_client_key(transport.get_extra_info("peername"))
         self._protocol.connection_made(_SharedTransport(self))
         self._add_memory(self._base_size_bytes)
 
@@ -219,10 +233,10 @@ class LimitedConnection(asyncio.BufferedProtocol):
     def _leave_budgets(self) -> None:
         self._state, self._unparsed_data, self._direct_reader = _CLOSED, b"", None
         self._budgets.release_memory(self)
-        self._cpu_budget.remove_waiter(self._parse_data)
+        self._cpu_budget.remove_waiter(self._parse_data, self._client_key)
 
     def _set_cpu_budget(self, budget: CpuBudget) -> None:
-        self._cpu_budget.remove_waiter(self._parse_data)
+        self._cpu_budget.remove_waiter(self._parse_data, self._client_key)
         self._cpu_budget = budget
         if self._unparsed_data:
             asyncio.get_running_loop().call_soon(self._schedule_parsing)
@@ -232,7 +246,7 @@ class LimitedConnection(asyncio.BufferedProtocol):
             if self._cpu_budget.is_available():
                 self._parse_data()
                 return
-            self._cpu_budget.add_waiter(self._parse_data)
+            self._cpu_budget.add_waiter(self._parse_data, self._client_key)
         self._update_reading()
 
     def _parse_data(self) -> None:

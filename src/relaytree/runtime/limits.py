@@ -7,6 +7,8 @@ import re
 import resource
 from pathlib import Path
 
+# Descriptors that HTTP connections leave free for overlay links, control connections and files.
+RESERVED_DESCRIPTOR_COUNT = 512
 _PROC_DIRECTORY = Path("/proc")
 _CGROUP_DIRECTORY = Path("/sys/fs/cgroup")
 

@@ -8,9 +8,8 @@
 """
 
 import asyncio
-import contextlib
 import traceback
-from collections.abc import Coroutine, Iterator
+from collections.abc import Coroutine
 from typing import Any, TypeVar
 
 import structlog
@@ -46,14 +45,6 @@ def report_client_error(event: str, error: Exception) -> None:
     """Log an unexpected `error` of one client's input. Its text may quote a token, so the log has only its location."""
     escalate_core_error(error)
     _logger.error(event, error=type(error).__name__, stack="".join(traceback.format_tb(error.__traceback__)))
-
-
-@contextlib.contextmanager
-def contain_client_errors(event: str) -> Iterator[None]:
-    try:
-        yield
-    except Exception as error:
-        report_client_error(event, error)
 
 
 def _finish_task(task: asyncio.Task[Any]) -> None:

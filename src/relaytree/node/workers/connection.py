@@ -21,6 +21,8 @@ if TYPE_CHECKING:
 # tcpi_snd_mss, tcpi_unacked, tcpi_notsent_bytes and tcpi_snd_wnd of `struct tcp_info` (Linux 5.4).
 _TCP_INFO = struct.Struct("=16xI4xI116xI80xI")
 _ZERO_LINGER = struct.pack("ii", 1, 0)
+# Key updates and empty records cost CPU time, but fill no read window. A record of one byte fits the second size.
+_MAX_TLS_OVERHEAD_BYTES, _MAX_EXPANSION = 64 << 10, 32
 
 # The plaintext of one write, which connections share. Its size bounds what a blocked one does not share.
 Segment = Buffer
@@ -69,6 +71,7 @@ class Connection:
         "_segments",
         "_socket",
         "_tls",
+        "_tls_overhead_bytes",
         "_unsent",
         "chunks",
         "descriptor",
@@ -100,7 +103,7 @@ class Connection:
         self._loop = asyncio.get_running_loop()
         self._unsent = b""  # Encrypted already. It precedes `_segments`.
         self._segments: list[Segment] = []
-        self._read_size_bytes = 0
+        self._read_size_bytes = self._tls_overhead_bytes = 0
         self._is_closing = self._is_read_deferred = self._is_reset_on_close = False
         self._is_read_pending = False  # From `handle_readable` until `read_data`.
         self._is_watched = False  # The event loop has a reader for the socket.
@@ -119,7 +122,10 @@ class Connection:
             if not (data := self._socket.recv(READ_WINDOW_BYTES)):
                 self.abort()
             elif self._tls is not None:
-                data, output = self._tls.decrypt_data(data)
+                size_bytes, (data, output) = len(data), self._tls.decrypt_data(data)
+                self._tls_overhead_bytes = max(self._tls_overhead_bytes + size_bytes - _MAX_EXPANSION * len(data), 0)
+                if self._tls_overhead_bytes > _MAX_TLS_OVERHEAD_BYTES:
+                    raise ConnectionAbortedError("the client's TLS records have no content")
         except BlockingIOError:
             data = b""
         except OSError:

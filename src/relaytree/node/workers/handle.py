@@ -107,9 +107,9 @@ class LocalWorker(WorkerHandle):
 
     queue: LocalQueue
 
-    def __init__(self, handle_events: HandleEvents) -> None:
+    def __init__(self, handle_events: HandleEvents, record_read: Callable[[float], None]) -> None:
         descriptor_socket, worker_socket = create_descriptor_sockets()
-        self._worker = Worker(worker_socket, None, lambda events: handle_events(self, events))
+        self._worker = Worker(worker_socket, None, lambda events: handle_events(self, events), record_read)
         super().__init__(os.getpid(), LocalQueue(self._worker), descriptor_socket, 0)
 
     def close(self) -> None:

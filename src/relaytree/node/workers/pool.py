@@ -5,8 +5,9 @@ import itertools
 import math
 import socket
 import time
-from collections import defaultdict
+from collections import OrderedDict, defaultdict
 from collections.abc import Callable
+from functools import partial
 
 import structlog
 
@@ -24,8 +25,11 @@ from relaytree.node.workers.load import MAX_BUSY_SHARE, MIN_CAPACITY
 from relaytree.node.workers.output import LOAD_SMOOTHING_WEIGHT
 from relaytree.node.workers.request_queue import EVENT_DURATION_S, RequestQueue
 from relaytree.node.workers.worker import MAX_UNSENT_KERNEL_BYTES
-from relaytree.runtime.http import ListenerSettings
+from relaytree.runtime.acceptor import ACCEPT_BATCH_SIZE
+from relaytree.runtime.connection_queue import FULL_QUEUE_DELAY_S, AcceptedConnection, ConnectionQueue
+from relaytree.runtime.http import RECORD_AUTHENTICATION_KEY, ListenerSettings
 from relaytree.runtime.https_certificate import check_handshake
+from relaytree.runtime.input_limits import CONNECTION_DURATION_S, CpuBudget
 from relaytree.runtime.tasks import start_task
 
 # The kernel closes a connection that accepts nothing for this long. Until then a stalled viewer can read `end`.
@@ -41,8 +45,10 @@ _TLS_COST_FACTOR = 4
 _BUSY_RELAY_SHARE = 0.3
 _BUSY_RELAY_LOCAL_LOAD = 16
 _MAX_HANDSHAKE_COUNT = 48  # Of one worker at a time, while another CPU is unused. A burst is limited by its handshakes.
-# Per loop iteration, so that overlay links are served in between.
-_ACCEPT_BATCH_SIZE = 64
+_MAX_LOCAL_READ_SHARE = 0.2  # Beyond it, the handshakes of new connections run in worker processes.
+# Connections that do not authenticate get this share of one CPU, at `CONNECTION_DURATION_S` and this for a handshake.
+_MAX_UNAUTHENTICATED_SHARE, _HANDSHAKE_DURATION_S = 0.2, 0.001
+_CLIENT_CREDIT_COUNT = 256  # A proxy may have this many connections between their start and their authentication.
 
 _logger = structlog.get_logger()
 
@@ -57,7 +63,7 @@ class WorkerPool:
         self.max_process_count = max_process_count
         self.handle_reports: Callable[[], None] = lambda: None
         self.take_connection: Callable[[socket.socket], bool] = lambda _socket: False  # Offered each without TLS.
-        self.local_worker = LocalWorker(self._handle_events)
+        self.local_worker = LocalWorker(self._handle_events, self._record_local_read)
         self.router = FrameRouter(self.local_worker.queue)
         self.processes: list[WorkerProcess] = []
         self.failure_count = self.sent_bytes = 0
@@ -72,6 +78,9 @@ class WorkerPool:
         self._transports: dict[int, WorkerTransport] = {}  # Of all workers, by connection id.
         self._unsent_sockets: defaultdict[WorkerHandle, dict[int, socket.socket]] = defaultdict(dict)
         self._excess_transports: set[WorkerTransport] = set()  # Above the connection limit.
+        self._unauthenticated_transports: OrderedDict[int, WorkerTransport] = OrderedDict()  # By id, oldest first.
+        self._local_read_budget = CpuBudget(_MAX_LOCAL_READ_SHARE)
+        self._flush_handle: asyncio.Handle | None = None
         self.requests = RequestQueue()
         self._stop_tasks: set[asyncio.Task[None]] = set()
         self._report_timer: asyncio.TimerHandle | None = None
@@ -83,6 +92,9 @@ class WorkerPool:
 
     def start_listening(self, listener: socket.socket, settings: ListenerSettings) -> Callable[[], int]:
         self._listener, self._settings, self._is_listening = listener, settings, True
+        duration_s = CONNECTION_DURATION_S + (0 if settings.certificate is None else _HANDSHAKE_DURATION_S)
+        budget = CpuBudget(_MAX_UNAUTHENTICATED_SHARE)
+        self._accepted = ConnectionQueue(budget, duration_s, self._start_connection, _CLIENT_CREDIT_COUNT)
         listener.setblocking(False)
         # Connections inherit these.
         listener.setsockopt(socket.SOL_SOCKET, socket.SO_KEEPALIVE, 1)
@@ -98,8 +110,9 @@ class WorkerPool:
         self._set_accepting(False)
         if self._is_listening:
             self._listener.close()
-        if self._report_timer is not None:
-            self._report_timer.cancel()
+            self._accepted.close()
+        for handle in filter(None, (self._report_timer, self._flush_handle)):
+            handle.cancel()
         self._drop_connections(self.local_worker)
         self.local_worker.close()
         for process in list(self.processes):
@@ -113,7 +126,8 @@ class WorkerPool:
         """Return the share of the connection limit that is in use."""
         if not self._is_listening:
             return 0.0
-        return (self._count_connections() - len(self._excess_transports)) / max(self._settings.max_connection_count, 1)
+        limit = self._settings.max_connection_count
+        return (self._count_connections() - len(self._excess_transports)) / limit if limit > 0 else 1.0
 
     def get_connection_refusal(self) -> Refusal | None:
         """Return the refusal that a further connection would get."""
@@ -125,6 +139,14 @@ class WorkerPool:
         is_expired = certificate is not None and certificate.is_https_expired()
         return Refusal("not_ready", "the HTTPS certificate has expired") if is_expired else None
 
+    def record_authentication(self, connection_id: int) -> None:
+        if (transport := self._unauthenticated_transports.pop(connection_id, None)) is not None:
+            self._loop.call_soon(self._accepted.refund_connection, transport.get_extra_info("peername"))
+
+    def _record_local_read(self, duration_s: float) -> None:
+        self._local_read_budget.record_work(duration_s)
+        self.requests.record_work(duration_s)
+
     def _count_connections(self) -> int:
         return len(self._transports)
 
@@ -134,7 +156,9 @@ class WorkerPool:
         self._set_accepting(True)
 
     def _set_accepting(self, is_accepting: bool) -> None:
-        is_accepting &= self._has_backlog or not self._is_polled
+        is_accepting &= (
+            self._is_listening and self._listener.fileno() >= 0 and (self._has_backlog or not self._is_polled)
+        )
         if is_accepting and not self._is_accepting:
             self._loop.add_reader(self._listener.fileno(), self.accept_connections)
         elif self._is_accepting and not is_accepting:
@@ -142,16 +166,20 @@ class WorkerPool:
         self._is_accepting = is_accepting
 
     def accept_connections(self) -> None:
-        settings, connection_count = self._settings, self._count_connections() - len(self._excess_transports)
-        ssl_context = None if settings.certificate is None else settings.certificate.get_context()
-        self._has_backlog, previous_count = False, connection_count
         previous_time_s, self._accept_time_s = self._accept_time_s, time.monotonic()
-        process_count = len(self.processes)
+        # A polled connection may have waited in the backlog since the previous poll.
+        arrival_time_s = previous_time_s if self._is_polled else self._accept_time_s
+        certificate = self._settings.certificate
+        self._ssl_context = None if certificate is None else certificate.get_context()
+        self._has_backlog, process_count = False, len(self.processes)
         # A fork takes as long as several batches, so it ends this one.
-        for _ in itertools.takewhile(lambda _: len(self.processes) == process_count, range(_ACCEPT_BATCH_SIZE)):
-            is_excess = connection_count >= settings.max_connection_count
-            if is_excess and len(self._excess_transports) >= settings.max_excess_count:
+        for _ in itertools.takewhile(lambda _: len(self.processes) == process_count, range(ACCEPT_BATCH_SIZE)):
+            if self.get_connection_share() >= 1 and len(self._excess_transports) >= self._settings.max_excess_count:
                 self._set_accepting(False)  # Until a connection closes.
+                break
+            if not self._accepted.ensure_capacity():
+                self._set_accepting(False)
+                self._loop.call_later(FULL_QUEUE_DELAY_S, self._set_accepting, True)
                 break
             try:
                 client_socket, address = self._listener.accept()
@@ -160,23 +188,39 @@ class WorkerPool:
                 break
             except OSError:  # No descriptor is free. The next round of reports tries again.
                 self._set_accepting(False)
+                self._schedule_reports()
                 break
-            if ssl_context is None and self.take_connection(client_socket):
-                continue
-            worker, connection_id = self._select_worker(), next(self._connection_ids)
-            extra = {"peername": address, "sslcontext": ssl_context}
-            transport = WorkerTransport(worker, connection_id, self.create_protocol, extra)
-            if self._is_polled:  # It may have waited in the backlog since the previous poll.
-                transport.request_time_s = previous_time_s
-            if is_excess:
-                transport.refusal = settings.limit_refusal
-                self._excess_transports.add(transport)
-            connection_count += 1
-            self._add_transport(transport, client_socket)
+            if certificate is not None or not self.take_connection(client_socket):
+                self._accepted.add_connection(AcceptedConnection(client_socket, address, arrival_time_s))
         else:
             self._has_backlog = True
             self._set_accepting(True)
-        if connection_count > previous_count or not self._is_polled:
+        self._flush_connections()
+
+    def _start_connection(self, connection: AcceptedConnection) -> None:
+        settings, connection_id = self._settings, next(self._connection_ids)
+        extra = {
+            "peername": connection.address,
+            "sslcontext": self._ssl_context,
+            RECORD_AUTHENTICATION_KEY: partial(self.record_authentication, connection_id),
+        }
+        transport = WorkerTransport(self._select_worker(), connection_id, self.create_protocol, extra)
+        transport.request_time_s = connection.arrival_time_s
+        if self.get_connection_share() >= 1:
+            transport.refusal = settings.limit_refusal
+            self._excess_transports.add(transport)
+        self._add_transport(transport, connection.socket)
+        self._unauthenticated_transports[connection_id] = transport
+        if len(self._unauthenticated_transports) > settings.max_unauthenticated_count:
+            self._unauthenticated_transports.popitem(last=False)[1].close()
+        if self._flush_handle is None:
+            self._flush_handle = self._loop.call_soon(self._flush_connections)
+
+    def _flush_connections(self) -> None:
+        """Pass the connections that have started to their workers."""
+        if self._flush_handle is not None:
+            self._flush_handle.cancel()
+            self._flush_handle = None
             self._send_sockets()
             self._schedule_reports()
 
@@ -185,7 +229,8 @@ class WorkerPool:
         local_worker = self.local_worker
         max_local_load, max_new_count = MAX_LOCAL_LOAD, math.inf
         if self._certificate_pem is not None:
-            max_local_load, max_new_count = MAX_LOCAL_LOAD / _TLS_COST_FACTOR, _MAX_HANDSHAKE_COUNT
+            max_local_load = MAX_LOCAL_LOAD / _TLS_COST_FACTOR if self._local_read_budget.is_available() else 0
+            max_new_count = _MAX_HANDSHAKE_COUNT
         if (is_relay_busy := self._relay_share > _BUSY_RELAY_SHARE) or self.processes:
             max_local_load = 0 if is_relay_busy and self.processes else min(max_local_load, _BUSY_RELAY_LOCAL_LOAD)
         if local_worker.load.project_load(len(local_worker.transports)) < max_local_load:
@@ -251,7 +296,7 @@ class WorkerPool:
             self._update_certificate(worker)
             if isinstance(worker, WorkerProcess) and not worker.has_reported:  # Another worker may have to take them.
                 continue
-            while batch := dict(itertools.islice(sockets.items(), _ACCEPT_BATCH_SIZE)):
+            while batch := dict(itertools.islice(sockets.items(), ACCEPT_BATCH_SIZE)):
                 try:
                     worker.send_sockets(batch)
                 except OSError:  # The process is busy or has exited. The next round of reports tries again.
@@ -311,6 +356,7 @@ class WorkerPool:
                 continue
             elif isinstance(event, hls_messages.Detached):
                 worker.new_transports.pop(transport, None)
+                self.record_authentication(transport.connection_id)
                 transport.detach_protocol()
             elif isinstance(event, messages.StreamFailed):
                 if transport.handle_stream_failure is not None:
@@ -331,6 +377,7 @@ class WorkerPool:
         del transport.worker.transports[transport.connection_id], self._transports[transport.connection_id]
         transport.worker.new_transports.pop(transport, None)
         self._excess_transports.discard(transport)
+        self._unauthenticated_transports.pop(transport.connection_id, None)
 
     def _record_report(self, worker: WorkerHandle, report: messages.Report) -> None:
         worker.report_number, worker.late_channels = report.number, report.late_channels

@@ -13,7 +13,7 @@ from functools import partial
 from relaytree.node.io.tick import read_scheduler_times
 from relaytree.node.timing import MAX_ADMISSION_LAG_S, RECOVERY_BOUND_S, REPAIR_DURATION_S
 from relaytree.node.workers.handle import WorkerTransport
-from relaytree.runtime.input_limits import CpuBudget
+from relaytree.runtime.input_limits import CpuBudget, get_client_key
 from relaytree.runtime.tasks import report_client_error
 
 # In the long run, requests raise the share of the time that the process runs or waits for a CPU up to this.
@@ -61,7 +61,8 @@ class RequestQueue:
     def add_incomplete_input(self, transport: WorkerTransport, data: bytes) -> None:
         """With `data`, the headers of the connection's first request are still incomplete."""
         if not (earlier_data := self._incomplete_input.get(transport.connection_id, b"")):
-            self._incomplete_budget.add_waiter(partial(self._dispatch_incomplete_input, transport))
+            client_key = get_client_key(transport.get_extra_info("peername"))
+            self._incomplete_budget.add_waiter(partial(self._dispatch_incomplete_input, transport), client_key)
         self._incomplete_input[transport.connection_id] = earlier_data + data
 
     def _dispatch_incomplete_input(self, transport: WorkerTransport) -> None:

@@ -34,15 +34,19 @@ MIN_SAMPLED_STREAM_COUNT = 32  # Fewer streams say little about the edge's own n
 
 
 class Worker:
-    """`frame_memory` is that of the `FrameStore`; the worker inside the relay process has none."""
+    """`frame_memory` is that of the `FrameStore`; the worker inside the relay process has none.
+
+    `record_read` gets the CPU time of each read, which includes TLS handshakes.
+    """
 
     def __init__(
         self,
         descriptor_socket: socket.socket,
         frame_memory: mmap.mmap | None,
         send_events: Callable[[list[Event]], None],
+        record_read: Callable[[float], None] | None = None,
     ) -> None:
-        self._descriptor_socket, self._send_events = descriptor_socket, send_events
+        self._descriptor_socket, self._send_events, self._record_read = descriptor_socket, send_events, record_read
         self._frame_memory = memoryview(b"" if frame_memory is None else frame_memory)
         self._scheduler = OutputScheduler(self._read_connection, self._fail_stream)
         self._hls = HlsCache(self._frame_memory, self._add_event, self._pass_on_input, self._scheduler.record_responses)
@@ -194,7 +198,11 @@ class Worker:
         self._add_event(self._scheduler.create_report(number, live_share, len(samples), congested_count))
 
     def _read_connection(self, connection: Connection) -> None:
-        if not (data := connection.read_data()):
+        start_time_s = 0.0 if self._record_read is None else time.thread_time()
+        data = connection.read_data()
+        if self._record_read is not None:
+            self._record_read(time.thread_time() - start_time_s)
+        if not data:
             return
         if connection.id in self._hls.clients or (data.startswith(REQUEST_PREFIXES) and connection.format is None):
             self._hls.receive_input(connection, data)

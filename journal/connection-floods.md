@@ -1,0 +1,26 @@
+# Floods of connections wait in the process, not in the kernel
+
+**Problem.** Listeners accepted within a CPU budget, so a valid connection waited in the kernel's backlog behind the whole flood (U11). Edges had
+no such budget, because a kick-off looks like a flood until its requests arrive (IN2, LM8).
+
+| option | result |
+| --- | --- |
+| A limit of connections per address | Not built: a proxy or a NAT carries thousands of viewers. |
+| Serve the newest connection first | Not built: clients that reconnect when served keep the top of the stack, so a valid one that misses its turn starves. |
+| Charge an edge's connections at their start, and refund them | Not built: the budget's burst would allow 16 handshakes in flight, or about 270 a second on paths of 50 ms. |
+| Charge them when they close without a token | Not built: 14,000 that arrive at once and stay open would all pass. |
+| **Accept at once, and start connections in turn by address** | Chosen, with the three rules below. |
+
+- At an edge, an address may start 256 connections before they are charged. Each one that authenticates pays for the next, so a proxy is not limited.
+- Within an address, connections start in order. Once one has waited for 1 s, those younger than 0.1 s go first. That also admits a valid
+  client behind the flood's own address, unless the flood opens connections faster than the budget without waiting for answers.
+- Unauthenticated connections hold at most half of the connection limit. Beyond it the oldest is closed.
+
+`python -m benchmarks.floods`, whose valid clients share the flood's address. One run each on a shared host, before on two CPUs and after on four.
+
+| case | failed joins of 8 before | after |
+| --- | --- | --- |
+| `edge-headers` | 6 | 0 |
+| `edge-headers --tls` | 4 | 0 |
+
+Ten clients that repeat handshakes took 81 to 86% of an edge's relay process at about 600 a second. They now get 180 a second.
