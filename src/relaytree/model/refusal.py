@@ -24,6 +24,8 @@ class Resource(IntEnum):
     # Like the previous two, for a pair whose capacity a higher priority has taken. Its running stream ends too.
     PREEMPTED_TRUNK = 4
     PREEMPTED_EGRESS = 5
+    # The channel has no publisher, and other pairs have the capacity. The edge's subscription ends too.
+    PUBLISHER = 6  # The index and the values are unused.
 
 
 def describe_refusal(
@@ -34,6 +36,8 @@ def describe_refusal(
     origin_name = topology.nodes[definition.origin].name if definition.backup_origin is None else "the active origin"
     if resource == Resource.PATH:
         return Refusal("unreachable", f"no available path leads from {origin_name} to {edge_name}")
+    if resource == Resource.PUBLISHER:
+        return Refusal("no_publisher", f"{definition.name} has no publisher")
     if resource == Resource.DELAY:
         path = f"the fastest available path from {origin_name} to {edge_name}"
         return Refusal("delay", f"{path} takes {required:.1f} ms; delay_bound_ms is {available:g}")

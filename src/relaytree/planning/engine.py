@@ -45,7 +45,7 @@ from relaytree.planning.routing.relief import Relief
 from relaytree.planning.settings import PlannerSettings, Protection
 from relaytree.planning.strategy import Strategy
 from relaytree.planning.tables.route_tables import encode_routes
-from relaytree.planning.tables.state import ACTIVE, ADMITTED, WATCHED
+from relaytree.planning.tables.state import ACTIVE, ADMITTED, WAITING, WATCHED
 from relaytree.planning.topology_transition import (
     compute_target_topology,
     create_transition,
@@ -125,6 +125,7 @@ class PlanningEngine:
         self._renewal_s = math.inf
         self._renewed_pair_count = self._surge_moved_count = 0
         self._is_headroom_stale = self._has_new_headroom = self._is_renewal_due = False
+        self._is_new_leader = saved_plan.epoch > 0  # It has not yet inferred which pairs are admitted.
         self._is_started = self._is_raise_waiting = self._has_unreleased_links = self._has_origin_report = False
         self._invalidate_availability()
 
@@ -308,13 +309,15 @@ class PlanningEngine:
     def set_topology(self, topology: Topology) -> None:
         """Replace the topology by one with the same site, node and channel indexes, and possibly more."""
         self._migration, self._may_migrate = None, True
-        viewer_counts = self._planner.network.state.viewer_counts
-        channels, edges = np.nonzero(viewer_counts)
+        pairs = np.nonzero(self._planner.network.state.viewer_counts)
+        viewer_counts = self._planner.demand.count_viewers(pairs[0], pairs[1])
+        waiting_flags = self._planner.network.state.flags[pairs] & WAITING
         self._failover.keep_active_origins(self._planner.network.topology, topology)
         steered_shares = self._planner.demand.viewer_edges.steered_shares
         self._planner = self._create_planner(topology)
         self._planner.demand.viewer_edges.set_steered_share(np.arange(len(steered_shares)), steered_shares)
-        self._planner.demand.set_viewer_counts(channels, edges, viewer_counts[channels, edges])
+        self._planner.demand.set_viewer_counts(pairs[0], pairs[1], viewer_counts)
+        self._planner.network.state.flags[pairs] &= ~np.uint8(WAITING) | waiting_flags
         self._invalidate_availability()
         self._schedule.cancel_job()
         self._is_started, self._topology_epoch = False, self.plan.epoch + 1
@@ -352,6 +355,7 @@ class PlanningEngine:
         self._update_events(now_s)
         if self._follower is None:
             self._planner.pin_relays(self._find_unreported_nodes())
+            self._restore_waiting_pairs()
             self._update_availability(now_s)
             self._follower = PlanFollower(self._planner, self.plan)
         self.plan, self._new_blocked_pairs = plan, []
@@ -381,6 +385,8 @@ class PlanningEngine:
         planner.slow_links.start_timers(now_s)
         if self._has_origin_report and self._failover.is_update_due(self._get_origin_inputs()):
             self._invalidate_availability()
+        elif self._has_origin_report and self._update_off_air_channels():
+            self._schedule.add_cause(Cause.BLOCKED)
         self._has_origin_report = False
         if self._full_plan_s is not None and now_s >= self._full_plan_s and not self._schedule.has_job:
             self._schedule.start_job(self._iterate_full_plan(), Cause.INTERVAL)
@@ -402,14 +408,8 @@ class PlanningEngine:
         if self.plan.epoch == 0:
             planner.refine_first_plan()
             planner.preemption.preempt_channels()
-        elif self._migration is not None:
-            self._is_headroom_stale |= self._migration.move_channels()
-            self._full_plan_s = now_s + self._settings.full_plan_interval_s  # It would undo the moves.
         else:
-            self._is_headroom_stale |= planner.preemption.preempt_channels()
-            unserved_count = self._count_unserved_pairs()
-            is_due = is_full or unserved_count > len(self.plan.refusals)
-            self._is_headroom_stale |= self._relief.move_channels(planner.resolver, unserved_count, is_due, now_s)
+            self._serve_remaining_pairs(is_full, now_s)
         planner.reconciler.remove_excess_overlaps()
         self._is_renewal_due |= planner.demand.growth.pop_release(planner.demand.session_duration_s, now_s)
         is_renewing = self._update_headroom(now_s) and self._check_renewal(now_s)
@@ -424,6 +424,23 @@ class PlanningEngine:
         self._moves.start_moves(planner.network, self.plan.epoch, now_s)
         self._close_evacuated_resources()
         return result
+
+    def _serve_remaining_pairs(self, is_full: bool, now_s: float) -> None:
+        """Make room for the pairs that no route with free capacity serves."""
+        planner = self._planner
+        self._is_headroom_stale |= planner.enforce_admission_order()
+        old_count = self._count_unserved_pairs()
+        if self._migration is not None:
+            has_changed = self._migration.move_channels()
+            self._full_plan_s = now_s + self._settings.full_plan_interval_s  # It would undo the moves.
+        else:
+            has_changed = planner.preemption.preempt_channels()
+            unserved_count = self._count_unserved_pairs()
+            is_due = is_full or unserved_count > len(self.plan.refusals)
+            has_changed |= self._relief.move_channels(planner.resolver, unserved_count, is_due, now_s)
+        if has_changed or self._count_unserved_pairs() < old_count:
+            planner.enforce_admission_order()
+        self._is_headroom_stale |= has_changed
 
     def _start_migration(self, assignments: dict[int, OriginAssignment]) -> bool:
         """Return to the old capacities and to `assignments`, if the planner's first step has displaced a pair."""
@@ -501,6 +518,7 @@ class PlanningEngine:
         yield planner.demand.viewer_edges.get_deadline_s(), Cause.DEMAND
         yield planner.drains.interruption_end_s, Cause.REQUEST
         yield planner.lost_origins.get_deadline_s(), Cause.RELEASE
+        yield planner.precedence.get_deadline_s(), Cause.BLOCKED
         yield planner.disconnected_pairs.get_deadline_s(), Cause.RELEASE
         yield planner.evacuation.get_deadline_s(), evacuation_cause
         transfer = planner.evacuation.transfer
@@ -567,9 +585,13 @@ class PlanningEngine:
         if not self._is_started and (self.plan.epoch > 0 or not planner.demand.site_viewers.any()):
             # Nothing is known about which sites have been idle.
             planner.demand.last_viewer_times_s[:] = now_s
+        if not self._is_started:
+            self._restore_waiting_pairs()
+            self._is_new_leader = False
         max_channel_count, self._is_started = _MAX_SERVED_CHANNEL_COUNT if self._is_started else None, True
         self._update_events(now_s)
-        has_released_overlaps = self._moves.release_overlaps(planner.network, now_s)
+        has_free_capacity = self._moves.release_overlaps(planner.network, now_s)
+        has_free_capacity |= planner.precedence.expire_interruptions()
         planner.pin_relays(self._find_unreported_nodes())
         planner.floors.set_reported_floors(self._floor_kbps, self._temporary_rates.live_requests)
         if self.plan.epoch == 0:
@@ -581,7 +603,7 @@ class PlanningEngine:
             self._schedule.add_cause(Cause.BLOCKED)
         planner.descriptors.restore_declarations(is_retry_due=Cause.INTERVAL in causes)
         self._update_origins(causes, now_s)
-        if has_released_overlaps or (Cause.DEMAND in causes and Cause.BLOCKED not in causes):
+        if has_free_capacity or (Cause.DEMAND in causes and Cause.BLOCKED not in causes):
             planner.resolver.retry_congested_channels()
         elif Cause.DEMAND in causes and len(planner.resolver.find_congested_channels()):
             self._schedule.add_cause(Cause.DEMAND)  # The blocked viewers come first.
@@ -604,6 +626,15 @@ class PlanningEngine:
         if planner.demand.viewer_edges.update_tables(self.plan, planner.demand.site_viewers, now_s):
             planner.update_heal_headroom()
 
+    def _restore_waiting_pairs(self) -> None:
+        unserved_pairs = self._reported_routes.list_unserved_pairs(*self._planner.network.state.parents.shape)
+        self._planner.precedence.restore_flags(self.plan.refusals, unserved_pairs, self._is_new_leader)
+
+    def _update_off_air_channels(self) -> bool:
+        """Return whether a change of a publisher or an origin may change a refusal."""
+        is_off_air = self._failover.find_off_air_channels(self._get_origin_inputs())
+        return self._planner.precedence.set_off_air_channels(is_off_air)
+
     def _evacuate_channels(self) -> bool:
         is_edge = self._planner.network.state.nodes["is_edge"]
         nodes = self._draining_nodes | self._retiring_edges | self._directives.drained_nodes
@@ -624,6 +655,7 @@ class PlanningEngine:
         self._failover.resolve_conflicts(planner.network.topology, self.plan.epoch + 1)
         if is_stale:
             self._failover.replace_failed_origins(self._get_origin_inputs())
+            self._update_off_air_channels()
         if planner.lost_origins.update_origins(self._lost_nodes, now_s) or is_stale:
             slowness, stopping_nodes = planner.slow_links.slowness, self._draining_nodes | self._retiring_edges
             if self._retiring_edges:
@@ -676,7 +708,9 @@ class PlanningEngine:
         channels, edges = find_unserved_pairs(network, np.arange(len(network.state.channels)), WATCHED)
         network.state.flags[channels, edges] &= ~np.uint8(ADMITTED)
         retained_channels = self._planner.lost_origins.find_retained_channels()
-        refusals = create_refusals(network, self._planner.graph, channels, edges, retained_channels)
+        with self._planner.precedence.hold_capacity():
+            refusals = create_refusals(network, self._planner.graph, channels, edges, retained_channels)
+        self._planner.precedence.mark_refusals(refusals)
         self._planner.preemption.mark_refusals(refusals, old_refusals)
         _, rows, old_rows = np.intersect1d(compute_table_keys(refusals), compute_table_keys(old_refusals), True, True)
         if not is_full and self.plan.epoch >= self._topology_epoch:
@@ -772,6 +806,7 @@ class PlanningEngine:
         self._has_unreleased_links = bool((links["reserved_kbps"] > links["limit_kbps"]).any())
         base = old_plan if epoch > self._topology_epoch else create_empty_plan(topology)
         routes, local_trees = encode_routes(state, base, np.flatnonzero(state.channels["is_changed"]).astype(np.int32))
+        planner.precedence.record_epoch(planner.lost_origins.find_retained_channels())
         state.channels["is_changed"], state.channels["is_live"] = False, True
         refusals = self._create_refusals(is_full)
         origin_starts = {node: OriginStart(incarnation, epoch) for node, incarnation in self._incarnations.items()}

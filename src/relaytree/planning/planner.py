@@ -36,10 +36,12 @@ from relaytree.planning.routing.congestion import CongestionResolver
 from relaytree.planning.routing.descriptors import ChannelDescriptors, select_measured_descriptors
 from relaytree.planning.routing.join_sources import add_idle_branches, update_join_relays
 from relaytree.planning.routing.lease_trimming import trim_leases
+from relaytree.planning.routing.precedence import Precedence
 from relaytree.planning.routing.preemption import Preemption
 from relaytree.planning.routing.reconciliation import Reconciler
 from relaytree.planning.routing.router import Router
 from relaytree.planning.routing.tree_editor import TreeEditor
+from relaytree.planning.routing.trials import UndoLog
 from relaytree.planning.settings import PlannerSettings, Protection
 from relaytree.planning.strategy import Strategy
 from relaytree.planning.tables.floors import release_floors
@@ -50,7 +52,6 @@ from relaytree.planning.tables.saved_state import decode_state, encode_state
 from relaytree.planning.tables.state import (
     ACTIVE,
     DRAINED,
-    EXPECTED,
     PINNED,
     REQUESTED,
     STALE,
@@ -91,6 +92,7 @@ class Planner:
         self._evacuated = self.drains.evacuated  # Those that the backup routes avoid.
         self.evacuation = Evacuation(self.network, self.graph, self.editor, self.resolver.packer)
         self.reconciler = Reconciler(self.network, self.demand, self.editor, self.resolver, self.router)
+        self.precedence = Precedence(self.network, self.graph, self.demand, self.editor, self.router)
         self.preemption = Preemption(self.network, self.demand, self.editor, self.resolver, self.router)
         self.descriptors = ChannelDescriptors(self.network, self.demand, self.editor, self.router, descriptors)
         retained_nodes = self._saved_state.retained_nodes
@@ -171,6 +173,7 @@ class Planner:
         self._event_substitutes.record_routes(directives.events)
         self._is_drained = np.isin(nodes, list(directives.drained_nodes | impaired_nodes))
         release_floors(network)
+        self.precedence.start_hold(np.flatnonzero(self._is_lost & (network.state.nodes["rank"] < UNUSABLE)))
         old_trunk_ranks = self._rank_trunks()
         network.trunks["is_usable"] = ~self._select_trunks(lost_trunks)
         self.slow_links.dead_links.record_verdicts(lost_nodes)
@@ -254,22 +257,14 @@ class Planner:
         state.nodes["rank"] = ranks.clip(max=DRAINED)
         state.nodes["rank"][list(saved_plan.lost_nodes - self.lost_origins.retained_origins)] = UNUSABLE
         self.network.trunks["is_usable"] = ~self._select_trunks(saved_plan.lost_trunks)
-        refused_pairs = saved_plan.refusals["channel"], saved_plan.refusals["edge"]
-        refused_flags = state.flags[refused_pairs]
-        state.flags[refused_pairs] = 0
         # If the topology has lost capacity, the most watched channels of the highest priorities keep theirs.
         channels = self.demand.sort_by_value(self._all_channels)
-        channels = channels[
-            np.lexsort((-self.demand.site_viewers.sum(axis=1)[channels], -self.demand.priorities[channels]))
-        ]
-        if self._has_events:  # The refusals omit the edges of an event that have no branch, so the viewers come first.
-            self.editor.admit_saved_channels(channels, mask=REQUESTED & ~EXPECTED)
-        self.editor.admit_channels(channels, is_restoring=True)
-        state.flags[refused_pairs] |= refused_flags
+        channels = channels[np.lexsort((-self.demand.count_audiences(channels), -self.demand.priorities[channels]))]
+        self.precedence.admit_saved_pairs(channels, saved_plan.refusals, self._has_events)
         state.nodes["rank"], self.network.trunks["is_usable"] = ranks, is_usable
         state.channels["is_live"] = True
         self.demand.is_changed[:] = self.demand.has_toggled_pairs[:] = False
-        self.demand.is_changed[refused_pairs[0]] = True
+        self.demand.is_changed[saved_plan.refusals["channel"]] = True
         returned_nodes = [node for node in saved_plan.lost_nodes if ranks[node] < UNUSABLE]
         self.demand.is_changed |= (state.flags[:, returned_nodes] & REQUESTED).any(axis=1)
 
@@ -297,6 +292,10 @@ class Planner:
         self.events.serve_after_events(
             channels, lambda: self.router.serve_channels(channels, is_incremental=is_incremental)
         )
+
+    def enforce_admission_order(self) -> bool:
+        """Take back what waiting pairs have got at the expense of admitted ones. Returns whether a route changed."""
+        return self.precedence.enforce_order(UndoLog(self.network, self.editor))
 
     def refine_first_plan(self) -> None:
         """Improve channels that no epoch has carried, so that moves are free."""

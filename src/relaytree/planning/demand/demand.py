@@ -12,7 +12,17 @@ from relaytree.planning.demand.growth import Growth
 from relaytree.planning.demand.viewer_edges import ViewerEdges
 from relaytree.planning.jit.prefetch import prefetch
 from relaytree.planning.tables.network import Network
-from relaytree.planning.tables.state import ADMITTED, EXPECTED, STANDBY, TOGGLED, WATCHED, Indexes, entry_kernel
+from relaytree.planning.tables.state import (
+    ADMITTED,
+    EXPECTED,
+    PINNED,
+    STANDBY,
+    TOGGLED,
+    WAITING,
+    WATCHED,
+    Indexes,
+    entry_kernel,
+)
 
 # A site that has had no viewer for this long loses its join headroom, so its first join waits for an epoch.
 SITE_IDLE_TIMEOUT_S = 3600.0
@@ -50,6 +60,8 @@ def _set_viewer_counts(
         site_viewers[channel, node_sites[edge]] += new_counts[row] - old_counts[row]
         if (new_counts[row] > 0) != (old_counts[row] > 0):
             flags[channel, edge] = (flags[channel, edge] ^ WATCHED) & ~ADMITTED | TOGGLED
+            if not flags[channel, edge] & (EXPECTED | PINNED):
+                flags[channel, edge] = flags[channel, edge] & ~WAITING | WAITING * (new_counts[row] > 0)
             has_toggled_pairs[channel] = True
             changed_count += 1
     return changed_count
@@ -65,6 +77,8 @@ class Demand:
         self._is_out_of_service = network.is_node_removed | [node.is_retiring for node in network.topology.nodes]
         self._forecast = Forecast(self._node_sites, channel_count)
         self.priorities = np.array([channel.priority for channel in network.topology.channels], np.int64)
+        self.is_off_air = np.zeros(channel_count, np.bool_)  # The active origin is lost, or has no publisher.
+        self._excess_counts: dict[tuple[int, int], int] = {}  # By (channel, edge): viewers above _MAX_VIEWER_COUNT.
         self.growth = Growth()
         self.viewer_edges = ViewerEdges(network)
         self.active_events: tuple[AudienceEvent, ...] = ()
@@ -89,12 +103,32 @@ class Demand:
         )
         is_valid[is_valid] = ~self._is_out_of_service[edges[is_valid]]
         channels, edges = channels[is_valid].astype(np.int32), edges[is_valid].astype(np.int32)
-        new_counts = viewer_counts[is_valid].astype(np.int64).clip(0, _MAX_VIEWER_COUNT).astype(np.int32)
+        counts = viewer_counts[is_valid].astype(np.int64)
+        new_counts = counts.clip(0, _MAX_VIEWER_COUNT).astype(np.int32)
         old_counts = np.empty_like(new_counts)
         tables = (state.viewer_counts, state.flags, self.site_viewers, self._node_sites, self.has_toggled_pairs)
         self.changed_pair_count += _set_viewer_counts(*tables, channels, edges, new_counts, old_counts)
         self.pair_count += int(np.count_nonzero(new_counts) - np.count_nonzero(old_counts))
         self._forecast.record_changes(channels, edges, old_counts, new_counts)
+        for row in np.flatnonzero(np.maximum(old_counts, new_counts) == _MAX_VIEWER_COUNT).tolist():
+            pair = int(channels[row]), int(edges[row])
+            self._excess_counts.pop(pair, None)
+            if counts[row] > _MAX_VIEWER_COUNT:
+                self._excess_counts[pair] = int(counts[row]) - _MAX_VIEWER_COUNT
+
+    def count_viewers(self, channels: NDArray[Any], edges: NDArray[Any]) -> NDArray[np.int64]:
+        """Return the viewers of these pairs. Unlike `State.viewer_counts`, the result does not saturate."""
+        counts: NDArray[np.int64] = self._network.state.viewer_counts[channels, edges].astype(np.int64)
+        for row in np.flatnonzero(counts == _MAX_VIEWER_COUNT).tolist():
+            counts[row] += self._excess_counts.get((int(channels[row]), int(edges[row])), 0)
+        return counts
+
+    def count_audiences(self, channels: NDArray[Any]) -> NDArray[np.int64]:
+        """Return the viewers of each of `channels` at all edges."""
+        counts: NDArray[np.int64] = self.site_viewers[channels].sum(axis=1)
+        for (channel, _), count in self._excess_counts.items():
+            counts[channels == channel] += count
+        return counts
 
     @property
     def session_duration_s(self) -> float:
@@ -102,7 +136,7 @@ class Demand:
 
     def sort_by_value(self, channels: NDArray[Any]) -> NDArray[Any]:
         """Return `channels` in the order in which they get scarce capacity: by priority, then viewers per kbit/s."""
-        values = self.site_viewers[channels].sum(axis=1) / self._network.state.channels["rate_kbps"][channels]
+        values = self.count_audiences(channels) / self._network.state.channels["rate_kbps"][channels]
         sorted_channels: NDArray[Any] = channels[np.lexsort((-values, -self.priorities[channels]))]
         return sorted_channels
 

@@ -10,7 +10,7 @@ from numpy.typing import NDArray
 from relaytree.model.node_plan import NO_NODE
 from relaytree.model.plan import Plan, compute_parents
 from relaytree.model.refusal import Resource
-from relaytree.planning.tables.state import UNUSABLE, WATCHED, State
+from relaytree.planning.tables.state import UNUSABLE, WAITING, WATCHED, State
 
 _RECENT_PLAN_COUNT = 3  # A node reports at once after an epoch that changes its links.
 
@@ -82,8 +82,16 @@ class ReportedRoutes:
         is_known &= (rows[2] < node_count) | (rows[2] == NO_NODE)
         return rows if is_known.all() else rows[:, is_known]
 
-    def compute_routes(self, state: State, plan: Plan, channels: NDArray[Any]) -> Routes:
-        """Return the working paths to the watching edges of `channels`. `plan` is the latest, and fits `state`."""
+    def list_unserved_pairs(self, channel_count: int, node_count: int) -> tuple[NDArray[np.intp], NDArray[np.intp]]:
+        """Return the channels and the edges of the pairs that have viewers and no working parent."""
+        channels, nodes, parents = self.list_differences(channel_count, node_count)
+        return channels[parents == NO_NODE], nodes[parents == NO_NODE]
+
+    def compute_routes(self, state: State, plan: Plan, channels: NDArray[Any], is_off_air: NDArray[np.bool_]) -> Routes:
+        """Return the working paths to the watching edges of `channels`. `plan` is the latest, and fits `state`.
+
+        The subscription of a waiting pair has no stream if its row `is_off_air`, so it does not count.
+        """
         node_count, sites = len(state.nodes), state.nodes["site"]
         epochs, parents = np.zeros(node_count, np.int64), compute_parents(plan, channels)
         epochs[list(self._epochs)] = list(self._epochs.values())
@@ -99,7 +107,8 @@ class ReportedRoutes:
         is_usable = state.nodes["rank"] < UNUSABLE
         has_hop = state.hops["is_usable"][state.hop_indexes[sites.take(parents, mode="clip"), sites]]
         parents[~(has_hop & is_usable & is_usable.take(parents, mode="clip"))] = NO_NODE
-        is_watched = (state.flags[channels, :node_count] & WATCHED != 0) & (epochs > 0)
+        flags = state.flags[channels, :node_count]
+        is_watched = (flags & WATCHED != 0) & (epochs > 0) & ~((flags & WAITING != 0) & is_off_air[:, None])
         ending = plan.refusals[
             (plan.refusals["resource"] >= Resource.PREEMPTED_TRUNK) & (rows[plan.refusals["channel"]] >= 0)
         ]

@@ -30,8 +30,9 @@ from relaytree.planning.origins.tree_moves import (
 )
 from relaytree.planning.planner import Planner
 from relaytree.planning.routing.refusals import find_unserved_pairs
+from relaytree.planning.routing.trials import UndoLog
 from relaytree.planning.tables.network import Network
-from relaytree.planning.tables.state import NO_LINK, WATCHED
+from relaytree.planning.tables.state import ACTIVE, NO_LINK, WATCHED
 
 # The repair of a fault waits for the trial of the channels that it has left without capacity, so that has a limit.
 _MAX_TRIAL_BRANCH_COUNT = 50_000
@@ -41,6 +42,7 @@ _RETURN_DELAY_S = 2 * MIN_RETENTION_S
 # The epoch of such early links precedes the verdict, so its step must be short.
 _MIN_FAILOVER_LINK_DELAY_MS, _MAX_FAILOVER_LINK_BRANCH_COUNT = 100.0, 5_000
 _EARLY_LINK_KBPS = 200  # It has to cover only heartbeats, but a smaller reservation takes longer to release.
+_FAILOVER_RETRY_INTERVAL_S = 2.0  # Of a silent channel whose successor lacks the capacity.
 
 
 class OriginInputs(NamedTuple):
@@ -128,6 +130,8 @@ class OriginFailover:
         self._conflicting_channels: set[int] = set()
         self._shed_sources: dict[int, tuple[int, ...]] = {}  # By reporting node.
         self._return_times_s: dict[int, float] = {}  # By channel: until when a shortage does not move it again.
+        # By silent channel whose successor lacks capacity: the time of the next trial, and whether it had stalled.
+        self._declined_failovers: dict[int, tuple[float, bool]] = {}
         self._unresponsive_origins: frozenset[int] = frozenset()
         # By active origin that misses its pings: the long links that its successors' routes use, by node indexes.
         self._failover_links: dict[int, set[tuple[int, int]]] = {}
@@ -145,7 +149,21 @@ class OriginFailover:
         return frozenset[tuple[int, int]]().union(*self._switchovers.idle_trunks.values())
 
     def get_deadline_s(self) -> float | None:
-        return self._switchovers.get_deadline_s()
+        times_s = [self._switchovers.get_deadline_s(), *(time_s for time_s, _ in self._declined_failovers.values())]
+        return min((time_s for time_s in times_s if time_s is not None), default=None)
+
+    def find_off_air_channels(self, inputs: OriginInputs) -> NDArray[np.bool_]:
+        """Return whether the active origin of each channel is lost, or has reported that no publisher is connected."""
+        origins = inputs.planner.network.state.channels["origin"]
+        is_off_air = np.isin(origins, list(inputs.lost_nodes))
+        for node, report in self._reports.items():
+            if node not in inputs.lost_nodes and _is_report_current(report, inputs.plan):
+                channels = np.array([*report.published_channels, *report.stalled_channels], np.intp)
+                is_absent = origins == node
+                is_absent[channels[channels < len(origins)]] = False
+                is_off_air |= is_absent
+        is_off_air[list(list_running_switchovers(self.assignments))] = False
+        return is_off_air
 
     def has_running_switchover(self) -> bool:
         return any(assignment.switchover for assignment in self.assignments.values())
@@ -281,9 +299,13 @@ class OriginFailover:
         )
 
     def replace_failed_origins(self, inputs: OriginInputs) -> None:
-        """Move the channels of origins that are lost or silent. Precedes `Planner.update_availability`."""
+        """Move the channels that must leave a lost or silent origin. Precedes `Planner.update_availability`."""
         all_changes = self._find_changes(inputs)
-        changes = {index: each for index, each in all_changes.items() if not self._is_sending(inputs, index)}
+        changes = {
+            index: each
+            for index, each in all_changes.items()
+            if not (self._is_sending(inputs, index) or self._is_optional_failover(inputs, index, each))
+        }
         self._has_other_changes |= len(changes) < len(all_changes)
         if changes:
             self._store_changes(changes)
@@ -293,6 +315,9 @@ class OriginFailover:
         """Change the assignments that depend on the routes, which are up to date. Return whether a channel moved."""
         if self._is_retry_due:
             self._tried_counts.clear()
+        declined, now_s = self._declined_failovers, inputs.planner.editor.now_s
+        self._declined_failovers = {index: each for index, each in declined.items() if now_s < each[0]}
+        self._has_other_changes |= len(self._declined_failovers) < len(declined)
         has_moved = bool(self._move_failing_channels(inputs) | self._move_shed_channels(inputs))
         old_limited_channels = self._limited_channels
         self._update_limited_channels(inputs)
@@ -369,11 +394,19 @@ class OriginFailover:
             return current
         get_state = cache(partial(self._get_state, inputs, index, fields=fields))
         assignment = select_assignment(channel, current, get_state, inputs.plan.epoch + 1)
-        is_failover = assignment.node != current.node and assignment.is_failover
         # A silent publisher may resume before the streams end.
-        if is_failover and not get_state(current.node).is_lost and _is_cut_off(inputs.planner, index, assignment.node):
-            return current
+        if self._is_optional_failover(inputs, index, assignment):
+            is_declined = self._declined_failovers.get(index, (0.0, None))[1] == get_state(current.node).may_resume
+            is_declined &= not fields.get("is_failing")
+            if is_declined or _is_cut_off(inputs.planner, index, assignment.node):
+                return current
         return assignment
+
+    def _is_optional_failover(self, inputs: OriginInputs, index: int, assignment: OriginAssignment) -> bool:
+        """Return whether `assignment` leaves an origin that still runs, and so keeps the channel's streams open."""
+        current = self._get_assignment(inputs, index)
+        is_failover = assignment.node != current.node and assignment.is_failover
+        return is_failover and not self._get_state(inputs, index, current.node, {}).is_lost
 
     def _find_successors(self, inputs: OriginInputs, indexes: Iterable[int], **fields: bool) -> dict[int, int]:
         """Return the successor of each of the channels `indexes` that has one with a publisher."""
@@ -499,7 +532,17 @@ class OriginFailover:
             return bool(saved_count > counts[was_served & ~is_served].sum() if was_served.any() else is_served.any())
 
         successors = {index: successors[index] for index in sorted(candidates)}
-        return self._fail_over(inputs, successors, is_improved)
+        moved = self._fail_over(inputs, successors, is_improved)
+        # Preemption on the present routes interrupts none of the channel's viewers, so it is tried first.
+        indexes = np.array([index for index in successors if index not in moved], np.intp)
+        if len(indexes := indexes[planner.preemption.can_preempt[indexes]]):
+            planner.preemption.preempt_for_channels(indexes, True, UndoLog(planner.network, planner.editor))
+            is_unserved = state.flags[channels, edges] & ACTIVE == 0
+            channels, edges = channels[is_unserved], edges[is_unserved]
+            is_failing = np.isin(indexes, channels) | (state.channels["served_count"][indexes] == 0)
+            successors = {index: successors[index] for index in indexes[is_failing].tolist()}
+            moved |= self._fail_over(inputs, successors, is_improved, can_preempt=True)
+        return moved
 
     def _move_shed_channels(self, inputs: OriginInputs) -> set[int]:
         """Fail over from an origin whose children shed streams, if no route avoids the slow origin or trunk.
@@ -527,8 +570,10 @@ class OriginFailover:
         self._return_times_s |= dict.fromkeys(moved, now_s + MIN_RETENTION_S)
         return moved
 
-    def _fail_over(self, inputs: OriginInputs, successors: Mapping[int, int], condition: MoveCondition) -> set[int]:
-        moved = try_moves(inputs.planner, successors, condition, is_kept=True)
+    def _fail_over(
+        self, inputs: OriginInputs, successors: Mapping[int, int], condition: MoveCondition, can_preempt: bool = False
+    ) -> set[int]:
+        moved = try_moves(inputs.planner, successors, condition, is_kept=True, can_preempt=can_preempt)
         self._store_changes({index: self._select_assignment(inputs, index, is_failing=True) for index in moved})
         return moved
 
@@ -545,6 +590,8 @@ class OriginFailover:
     def _update_assignments(self, inputs: OriginInputs) -> bool:
         """End switchovers, and offer those that end no viewer's stream. Return whether a channel moved."""
         changes = self._find_changes(inputs, **{"is_required": False} if self._is_retry_due else {})
+        for index in self._decline_failovers(inputs, changes):
+            del changes[index]
         origins = {
             index: assignment.node
             for index, assignment in changes.items()
@@ -557,6 +604,33 @@ class OriginFailover:
             successors = self._find_successors(inputs, self._list_offered_channels())
             self._block_offers(self._switchovers.try_offers(inputs.planner, successors))
         return bool(origins)
+
+    def _decline_failovers(self, inputs: OriginInputs, changes: Mapping[int, OriginAssignment]) -> set[int]:
+        """Move the silent channels of `changes` whose successors can carry them, and return the other silent ones.
+
+        A stalled publisher is likely to resume, so the successor must then keep more viewers than it would end.
+        """
+        planner, viewer_counts = inputs.planner, inputs.planner.network.state.viewer_counts
+        successors = {
+            index: assignment.node
+            for index, assignment in changes.items()
+            if self._is_optional_failover(inputs, index, assignment)
+            and planner.network.state.channels["served_count"][index]
+        }
+        may_resume = {
+            index: self._get_state(inputs, index, self._get_assignment(inputs, index).node, {}).may_resume
+            for index in successors
+        }
+
+        def is_carried(channel: int, was_served: NDArray[np.bool_], is_served: NDArray[np.bool_]) -> bool:
+            ended_count = viewer_counts[channel, was_served & ~is_served].sum()
+            kept_count = viewer_counts[channel, is_served].sum()
+            return bool(ended_count == 0 or kept_count > ended_count * may_resume[channel])
+
+        declined = successors.keys() - try_moves(planner, successors, is_carried, is_kept=True, can_preempt=True)
+        retry_time_s = planner.editor.now_s + _FAILOVER_RETRY_INTERVAL_S
+        self._declined_failovers |= {index: (retry_time_s, may_resume[index]) for index in declined}
+        return declined
 
     def _begin_switchovers(self, inputs: OriginInputs) -> bool:
         """Return whether a channel moved."""

@@ -8,6 +8,7 @@ from numpy.typing import NDArray
 
 from relaytree.model.node_plan import NO_NODE
 from relaytree.planning.planner import Planner
+from relaytree.planning.routing.trials import UndoLog
 from relaytree.planning.tables.links import compute_hop_delay_ms
 from relaytree.planning.tables.network import Network
 from relaytree.planning.tables.state import ACTIVE, NO_INDEX, REQUESTED, STALE
@@ -46,24 +47,31 @@ def move_channels(planner: Planner, origins: Mapping[int, int]) -> None:
     planner.demand.is_changed[channels] = True
 
 
-def try_moves(planner: Planner, origins: Mapping[int, int], condition: MoveCondition, is_kept: bool) -> set[int]:
-    """Return channels of `origins` that can move together and meet `condition`. With `is_kept`, they have moved."""
-    network, editor, router = planner.network, planner.editor, planner.router
+def try_moves(
+    planner: Planner, origins: Mapping[int, int], condition: MoveCondition, is_kept: bool, can_preempt: bool = False
+) -> set[int]:
+    """Return channels of `origins` that can move together and meet `condition`. With `is_kept`, they have moved.
+
+    Their admitted pairs precede all waiting ones. With `can_preempt`, they also end streams of lower priorities.
+    """
+    network, demand, router = planner.network, planner.demand, planner.router
     for _ in range(_MAX_TRIAL_COUNT):
         if not origins:
             break
-        channels = np.array(list(origins), np.int32)
-        snapshot, moved_counts = network.create_snapshot(channels), (editor.moved_count, editor.moved_trunk_count)
-        arrays = network.state.heal_offsets, planner.demand.is_changed, router.is_surging
+        channels, undo_log = np.array(list(origins), np.int32), UndoLog(network, planner.editor)
+        undo_log.save_channels(channels)
+        arrays = network.state.heal_offsets, demand.is_changed, demand.is_off_air, router.is_surging
         old_rows, was_served = [array[channels] for array in arrays], _find_served_edges(network, channels)
         move_channels(planner, origins)
+        demand.is_off_air[channels] = False
         router.serve_channels(channels)
+        planner.precedence.enforce_order(undo_log, channels)
+        planner.preemption.preempt_for_channels(channels, can_preempt, undo_log)
         results = zip(origins, was_served, _find_served_edges(network, channels), strict=True)
         origins = {channel: origins[channel] for channel, before, after in results if condition(channel, before, after)}
         is_complete = len(origins) == len(channels)
         if not (is_complete and is_kept):
-            network.restore_snapshot(snapshot)
-            editor.moved_count, editor.moved_trunk_count = moved_counts
+            undo_log.undo_changes()
             for array, rows in zip(arrays, old_rows, strict=True):
                 array[channels] = rows
         if is_complete:

@@ -1,32 +1,48 @@
-"""Gives the capacity of channels with a lower `priority` to viewers whom no route with free capacity can serve.
+"""Takes capacity for viewers whom no route with free capacity can serve: from lower priorities and off-air channels.
 
-A trial removes the least valuable channels of each full resource, serves the waiting ones, and admits the removed ones
-again by value. What then fits neither its old route nor another is *preempted*: its refusal also ends running streams.
-No overlap is kept. The raises of the reservations wait until the nodes have released the capacity.
+An attempt removes the least valuable branches of each full resource, serves the waiting channels, and admits the
+removed pairs again by value. What then fits neither its old route nor another is *preempted*: its refusal also ends
+running streams. No overlap is kept. The raises of the reservations wait until the nodes have released the capacity.
 """
 
 import math
-from typing import Any
+from typing import Any, NamedTuple
 
 import numpy as np
 from numpy.typing import NDArray
 
-from relaytree.model.node_plan import NO_NODE
 from relaytree.model.plan import Table, check_members, compute_pair_keys, compute_table_keys
 from relaytree.model.refusal import Resource
-from relaytree.model.sizing import LOAD_FIELDS, compute_required_kbps
 from relaytree.planning.demand.demand import Demand
 from relaytree.planning.routing.congestion import CongestionResolver
 from relaytree.planning.routing.refusals import find_unserved_pairs
 from relaytree.planning.routing.router import Router
 from relaytree.planning.routing.tree_editor import TreeEditor
+from relaytree.planning.routing.trials import (
+    Pairs,
+    UndoLog,
+    compute_free_kbps,
+    estimate_required_kbps,
+    select_pairs,
+    withhold_pairs,
+)
+from relaytree.planning.routing.victims import Victims, select_victims
 from relaytree.planning.tables.links import remove_overlaps
 from relaytree.planning.tables.network import Network
-from relaytree.planning.tables.state import ACTIVE, ADMITTED, REQUESTED, WATCHED, Positions
+from relaytree.planning.tables.state import ACTIVE, REQUESTED, WAITING, WATCHED, Positions
 
 _MAX_CHANNEL_COUNT, _MAX_TRIAL_COUNT = 40, 8  # Of the waiting channels in one trial, and of the trials in one epoch.
-_QUEUE_DELAY_MS = 20.0  # A new branch is assumed to require the rate for this short queue.
+_MAX_ATTEMPT_COUNT = 4  # Of one trial, each with less valuable victims.
 _RETRY_INTERVAL_S = 2.0  # Of a channel whose trial has failed, unless more of its pairs wait.
+_LOWEST_PRIORITY = np.iinfo(np.int64).min
+
+
+class _Cost(NamedTuple):
+    """The result of an attempt. Lower is better."""
+
+    unserved_count: int  # Of the waiting pairs.
+    preempted_priority: int  # The highest.
+    preempted_viewer_count: int
 
 
 class Preemption:
@@ -36,90 +52,131 @@ class Preemption:
         self._network, self._demand, self._editor = network, demand, editor
         self._resolver, self._router = resolver, router
         self._priorities = demand.priorities
-        self._min_priority = self._priorities[~network.is_channel_removed].min(initial=np.iinfo(np.int64).max)
+        min_priority = self._priorities[~network.is_channel_removed].min(initial=np.iinfo(np.int64).max)
+        self.can_preempt = self._priorities > min_priority  # By channel.
         # By channel: until when no trial is repeated, and the number of its unserved pairs in the last one.
         self._retry_times_s, self._failed_counts = np.full((2, len(self._priorities)), -math.inf)
         self._preempted_keys: list[NDArray[np.uint32]] = []  # Since the last epoch.
 
     def preempt_channels(self) -> bool:
-        """Serve the waiting pairs in descending priority, and return whether any route has changed."""
-        has_changed, now_s = False, self._editor.now_s
+        """Serve the unserved pairs in descending priority, and return whether any route has changed."""
+        has_changed, now_s, counts = False, self._editor.now_s, self._network.state.channels["unserved_count"]
+        channels = np.flatnonzero((counts > 0) & ((now_s >= self._retry_times_s) | (counts > self._failed_counts)))
+        channels = self._select_candidates(channels, is_priority_used=True)
         for _ in range(_MAX_TRIAL_COUNT):
-            counts = self._network.state.channels["unserved_count"]
-            is_due = (self._priorities > self._min_priority) & (counts > 0)
-            is_due &= (now_s >= self._retry_times_s) | (counts > self._failed_counts)
-            channels = self._resolver.find_congested_channels(np.flatnonzero(is_due))
-            channels = self._demand.sort_by_value(np.unique(find_unserved_pairs(self._network, channels, WATCHED)[0]))
             if len(channels) == 0:
                 break
-            channels = channels[self._priorities[channels] == self._priorities[channels[0]]][:_MAX_CHANNEL_COUNT]
-            if self._run_trial(channels):
+            group, channels = self._split_first_group(channels)
+            victims = self._select_victims(group, self._priorities[group[0]])
+            if len(victims.channels) == 0:
+                continue
+            if self._run_trial(group, victims, UndoLog(self._network, self._editor)):
                 has_changed = True
-            else:
-                self._retry_times_s[channels], self._failed_counts[channels] = (
-                    now_s + _RETRY_INTERVAL_S,
-                    counts[channels],
-                )
+                channels = np.concatenate([group, channels, victims.channels])
+                channels = self._select_candidates(np.unique(channels), is_priority_used=True)
+                continue
+            self._retry_times_s[group], self._failed_counts[group] = now_s + _RETRY_INTERVAL_S, counts[group]
+            if not self.can_preempt[group[0]]:  # In a large shortage, most channels are of this kind.
+                break
         return has_changed
+
+    def preempt_for_channels(self, channels: NDArray[Any], is_priority_used: bool, undo_log: UndoLog) -> None:
+        """Serve the unserved pairs of `channels`, also if a recent trial has failed."""
+        channels = self._select_candidates(channels, is_priority_used)
+        for _ in range(_MAX_TRIAL_COUNT):
+            if len(channels):
+                group, channels = self._split_first_group(channels)
+                priority = self._priorities[group[0]] if is_priority_used else _LOWEST_PRIORITY
+                if len((victims := self._select_victims(group, priority)).channels):
+                    self._run_trial(group, victims, undo_log)
 
     def mark_refusals(self, refusals: Table, old_refusals: Table) -> None:
         """Mark the refusals of the preempted pairs. A pair keeps its mark for as long as it lacks capacity."""
-        old_keys = compute_table_keys(old_refusals[old_refusals["resource"] >= Resource.PREEMPTED_TRUNK])
-        keys, self._preempted_keys = np.concatenate([old_keys, *self._preempted_keys]), []
-        is_marked = np.isin(refusals["resource"], [Resource.TRUNK, Resource.EGRESS])
+        is_preempted = np.isin(old_refusals["resource"], [Resource.PREEMPTED_TRUNK, Resource.PREEMPTED_EGRESS])
+        keys = np.concatenate([compute_table_keys(old_refusals[is_preempted]), *self._preempted_keys])
+        is_marked, self._preempted_keys = np.isin(refusals["resource"], [Resource.TRUNK, Resource.EGRESS]), []
         is_marked &= check_members(compute_table_keys(refusals), keys)
         refusals["resource"][is_marked] += Resource.PREEMPTED_TRUNK - Resource.TRUNK
 
-    def _run_trial(self, channels: Positions) -> bool:
-        network, editor, records = self._network, self._editor, self._network.state.channels
-        loads = records[list(LOAD_FIELDS)][channels].tolist()
-        required_kbps = sum(
-            compute_required_kbps(rate, burst, variance, _QUEUE_DELAY_MS) for rate, burst, variance in loads
-        )
-        nodes, hops = network.state.nodes, network.state.hops
-        free_kbps = np.append(nodes["egress_kbps"] - nodes["used_kbps"], hops["capacity_kbps"] - hops["used_kbps"])
-        victims = self._select_victims(required_kbps - free_kbps, self._priorities[channels[0]])
-        if len(victims) == 0:
+    def _select_candidates(self, channels: NDArray[Any], is_priority_used: bool) -> Positions:
+        """Return, by value, those of `channels` that have a publisher, unserved viewers and a possible victim."""
+        is_off_air = self._demand.is_off_air
+        if not self._network.state.channels["branch_count"][is_off_air].any():
+            channels = channels[self.can_preempt[channels] & is_priority_used]
+        channels = self._resolver.find_congested_channels(channels[~is_off_air[channels]])
+        return self._demand.sort_by_value(np.unique(find_unserved_pairs(self._network, channels, WATCHED)[0]))
+
+    def _split_first_group(self, channels: Positions) -> tuple[Positions, Positions]:
+        count = min(np.count_nonzero(self._priorities[channels] == self._priorities[channels[0]]), _MAX_CHANNEL_COUNT)
+        return channels[:count], channels[count:]
+
+    def _select_victims(self, channels: Positions, priority: int) -> Victims:
+        missing_kbps = estimate_required_kbps(self._network, channels).sum() - compute_free_kbps(self._network)
+        return select_victims(self._network, self._demand, missing_kbps, priority)
+
+    def _run_trial(self, channels: Positions, victims: Victims, undo_log: UndoLog) -> bool:
+        """Serve more pairs of `channels`, or change nothing. A dearer route is used if it ends fewer viewers."""
+        pairs = find_unserved_pairs(self._network, channels, WATCHED)
+        best_cost, best_victims = _Cost(len(pairs[0]), _LOWEST_PRIORITY, 0), None
+        for _ in range(_MAX_ATTEMPT_COUNT):
+            index = undo_log.save_channels(np.union1d(channels, victims.channels))
+            lost = self._displace_victims(channels, pairs, victims)
+            cost, is_cheaper = self._compute_cost(pairs, lost), victims.ranks < lost.ranks.max(initial=0)
+            if cost < best_cost and not is_cheaper.any():
+                self._record_preemption(pairs, lost)
+                return True
+            undo_log.undo_changes(index)
+            if cost >= best_cost:
+                break
+            best_cost, best_victims, victims = cost, victims, victims.select_rows(is_cheaper)
+        if best_victims is None:
             return False
-        snapshot, overlaps = network.create_snapshot(np.append(channels, victims)), network.overlaps.copy()
-        moved_counts, served_count = (
-            (editor.moved_count, editor.moved_trunk_count),
-            records["served_count"][channels].sum(),
+        index = undo_log.save_channels(np.union1d(channels, best_victims.channels))
+        lost = self._displace_victims(channels, pairs, best_victims)
+        if has_gain := self._compute_cost(pairs, lost).unserved_count < len(pairs[0]):  # The search is random.
+            self._record_preemption(pairs, lost)
+        else:
+            undo_log.undo_changes(index)
+        return has_gain
+
+    def _compute_cost(self, pairs: Pairs, lost: Victims) -> _Cost:
+        flags, rows = self._network.state.flags, np.unique(compute_pair_keys(*lost.pairs), return_index=True)[1]
+        channels, edges = lost.channels[rows], lost.edges[rows]
+        is_counted = ~self._demand.is_off_air[channels] | (flags[channels, edges] & WAITING == 0)
+        return _Cost(
+            int(np.count_nonzero(flags[pairs] & ACTIVE == 0)),
+            int(self._priorities[channels[is_counted]].max(initial=_LOWEST_PRIORITY)),
+            int(self._demand.count_viewers(channels, edges)[is_counted].sum()),
         )
-        parents, was_served = network.state.parents[victims], self._check_served(victims)
-        links, is_full = network.links[overlaps["link"]], free_kbps < required_kbps
-        network.overlaps["expiry_s"][is_full[links["source"]] | is_full[len(nodes) + links["hop"]]] = -math.inf
+
+    def _displace_victims(self, channels: Positions, pairs: Pairs, victims: Victims) -> Victims:
+        """Serve `pairs` of `channels`, then `victims`, then other unserved pairs. Return the unserved victims."""
+        network, editor, victim_channels = self._network, self._editor, np.unique(victims.channels)
+        others = find_unserved_pairs(network, np.append(channels, victim_channels), REQUESTED)
+        others = select_pairs(others, ~check_members(compute_pair_keys(*others), compute_pair_keys(*pairs)))
+        is_full = compute_free_kbps(network) < estimate_required_kbps(network, channels).sum()
+        links, node_count = network.links[network.overlaps["link"]], len(network.state.nodes)
+        network.overlaps["expiry_s"][is_full[links["source"]] | is_full[node_count + links["hop"]]] = -math.inf
         remove_overlaps(network.state, 0, -math.inf)
-        editor.admit_channels(victims, mask=0)
-        self._router.serve_channels(channels)
-        if network.state.channels["served_count"][channels].sum() <= served_count:
-            network.restore_snapshot(snapshot)
-            network.overlaps[:], (editor.moved_count, editor.moved_trunk_count) = overlaps, moved_counts
-            return False
-        network.state.flags[victims] = (
-            network.state.flags[victims] & ~np.uint8(ADMITTED) | np.uint8(ADMITTED) * was_served
-        )
-        editor.restore_routes(victims, parents, mask=ADMITTED, is_restoring=True)
-        self._router.serve_channels(victims)
-        rows, edges = np.nonzero(was_served & ~self._check_served(victims))
-        self._preempted_keys.append(compute_pair_keys(edges, victims[rows]))
-        return True
+        with withhold_pairs(network, others):
+            with withhold_pairs(network, victims.pairs):
+                editor.admit_saved_channels(victim_channels)
+                free_kbps = compute_free_kbps(network)
+                self._router.serve_channels(channels)
+            is_taken = (compute_free_kbps(network) < free_kbps)[victims.resources]
+            ranks = np.full(len(self._priorities), -1)
+            np.maximum.at(ranks, victims.channels[is_taken], victims.ranks[is_taken])
+            victim_channels = victim_channels[np.lexsort((-ranks[victim_channels], ranks[victim_channels] >= 0))]
+            editor.admit_channels(victim_channels, is_restoring=True)
+            for channel in victim_channels[network.state.channels["unserved_count"][victim_channels] > 0, None]:
+                self._router.serve_channels(channel)
+        editor.admit_channels(np.unique(others[0]))
+        return victims.select_rows(network.state.flags[victims.pairs] & ACTIVE == 0)
 
-    def _select_victims(self, missing_kbps: NDArray[np.float64], priority: int) -> Positions:
-        """Return, by value, the least valuable channels below `priority` that free `missing_kbps` of each resource."""
-        network, state = self._network, self._network.state
-        sites, victims = state.nodes["site"], []
-        channels = network.find_channels_on(*map(np.flatnonzero, np.split(missing_kbps > 0, [len(sites)])))
-        for channel in self._demand.sort_by_value(channels[self._priorities[channels] < priority])[::-1].tolist():
-            targets = np.flatnonzero((routes := network.copy_active_routes(channel)) != NO_NODE)
-            resources = np.append(
-                routes[targets], len(sites) + state.hop_indexes[sites[routes[targets]], sites[targets]]
-            )
-            if (missing_kbps[resources] > 0).any():
-                np.subtract.at(missing_kbps, resources, state.channels["rate_kbps"][channel])
-                victims.append(channel)
-        return np.array(victims[::-1], np.int64)
-
-    def _check_served(self, channels: NDArray[Any]) -> NDArray[np.bool_]:
-        flags = self._network.state.flags[channels]
-        return np.asarray((flags & ACTIVE != 0) & (flags & REQUESTED != 0))
+    def _record_preemption(self, pairs: Pairs, lost: Victims) -> None:
+        flags = self._network.state.flags
+        if not self._demand.is_off_air[lost.channels].all():  # No later stage may return the capacity.
+            flags[select_pairs(pairs, flags[pairs] & ACTIVE != 0)] &= ~np.uint8(WAITING)
+        is_idle = self._demand.is_off_air[lost.channels] & (flags[lost.pairs] & WAITING != 0)
+        self._preempted_keys.append(compute_pair_keys(lost.edges, lost.channels)[~is_idle])
+        flags[lost.pairs] |= WAITING

@@ -32,6 +32,7 @@ from relaytree.planning.tables.state import (
     NO_LINK,
     REQUESTED,
     STALE,
+    WAITING,
     WATCHED,
     Positions,
     State,
@@ -140,7 +141,8 @@ class Reconciler:
             return False
         channels = self._select_channels(differences, congested_channels, plan.epoch)
         release_floors(network)
-        routes = reports.compute_routes(network.state, plan, channels)
+        routes = reports.compute_routes(network.state, plan, channels, self._demand.is_off_air[channels])
+        self._record_streams(channels, routes)
         unstarted = self._list_branches(channels, network.copy_active_routes(channels), routes)
         unplanned = self._list_branches(channels, routes, network.copy_active_routes(channels))
         is_conflicting = self._find_unplanned_pairs(channels, routes).any(axis=1)
@@ -164,6 +166,12 @@ class Reconciler:
         is_changed = (old_routes != network.copy_active_routes(channels)).any(axis=1)
         self._is_abandoned[channels[is_changed]] = True
         return bool(is_changed.any())
+
+    def _record_streams(self, channels: NDArray[Any], routes: Routes) -> None:
+        """Admit the pairs that the nodes serve along `routes`, so that no other waiting pair can displace them."""
+        flags = self._network.state.flags
+        is_served = (routes != NO_NODE) & ~self._demand.is_off_air[channels, None]
+        flags[channels, : routes.shape[1]] &= ~(np.uint8(WAITING) * is_served)
 
     def _select_channels(self, differences: NDArray[np.intp], congested_channels: Positions, epoch: int) -> Positions:
         """Return the channels to compare, by value. In a large network, only those with a reported difference fit."""

@@ -53,6 +53,7 @@ REQUESTED = WATCHED | EXPECTED | PINNED
 ACTIVE = 4  # The branch into the node is part of its link's load.
 TOGGLED = 64  # The edge gained its first viewer or lost its last one since the pair was last admitted or pruned.
 ADMITTED = 8  # The pair was served when its channel was last planned, so it precedes new pairs.
+WAITING = 128  # The pair has no stream that a loss of its branch would end; see `routing.precedence`.
 
 # The values of NODE_DTYPE's `rank`, in descending order of preference as a relay.
 PREFERRED_RELAY, RESERVE_RELAY, STANDBY, DRAINED, UNUSABLE = range(5)

@@ -1,0 +1,240 @@
+"""Admitted pairs get capacity before `WAITING` ones, whichever stage has routed them.
+
+A pair is waiting from its first request until an epoch serves it while its channel has a publisher. It is waiting again
+once it is preempted, or has had no route for longer than its streams stay open. The stages route by channel and ignore
+the difference. `enforce_order` corrects their result, and costs nothing unless an admitted pair lacks capacity.
+See journal/admission-order.md.
+"""
+
+import math
+from collections.abc import Iterator
+from contextlib import contextmanager
+from typing import Any
+
+import numpy as np
+from numpy.typing import NDArray
+
+from relaytree.model.plan import Table, check_members, compute_pair_keys, sort_distinct
+from relaytree.model.refusal import Resource
+from relaytree.planning.availability.site_graph import SiteGraph
+from relaytree.planning.demand.demand import Demand
+from relaytree.planning.routing.refusals import find_unserved_pairs
+from relaytree.planning.routing.router import Router
+from relaytree.planning.routing.tree_editor import TreeEditor
+from relaytree.planning.routing.trials import (
+    Pairs,
+    UndoLog,
+    compute_free_kbps,
+    estimate_required_kbps,
+    find_flagged_pairs,
+    find_resource_users,
+    select_pairs,
+    withhold_pairs,
+)
+from relaytree.planning.tables.network import Network
+from relaytree.planning.tables.state import (
+    ACTIVE,
+    EXPECTED,
+    REQUESTED,
+    WAITING,
+    WATCHED,
+    Positions,
+    State,
+    entry_kernel,
+)
+
+# An edge has ended a stream this long after its fault.
+INTERRUPTION_TIMEOUT_S = 2.0
+# A fault's freed capacity is held only on resources that had room for fewer copies of the largest channel.
+_SCARCE_COPY_COUNT = 8
+
+
+@entry_kernel
+def _clear_waiting_flags(
+    state: State, positions: Positions, channels: Positions, is_off_air: NDArray[np.bool_]
+) -> None:
+    """Clear `WAITING` of the active pairs of `channels`. Without a publisher, only of those that an event lists."""
+    for position in positions:
+        flags = state.flags[channels[position]]
+        mask = np.uint8(ACTIVE | EXPECTED * is_off_air[channels[position]])
+        for node in range(len(flags)):
+            flags[node] &= ~np.uint8(WAITING * (flags[node] & mask == mask))
+
+
+class Precedence:
+    def __init__(self, network: Network, graph: SiteGraph, demand: Demand, editor: TreeEditor, router: Router) -> None:
+        self._network, self._graph, self._demand, self._editor, self._router = network, graph, demand, editor, router
+        self._all_channels = np.arange(len(network.state.channels))
+        no_pairs = self._all_channels[:0], self._all_channels[:0]
+        self._blocked_pairs: Pairs = no_pairs  # The edges reported these as unserved when this planner started.
+        # The admitted pairs that the last epoch did not serve, sorted by their keys, and when each becomes waiting.
+        self._interrupted_pairs, self._timeouts_s = no_pairs, np.empty(0)
+        # Until `_hold_end_s`, other channels' waiting pairs get only what was free before the fault.
+        self._hold_end_s = -math.inf
+        self._spare_kbps = np.full(len(self._get_used_kbps()), np.inf)  # By resource; infinite unless it was scarce.
+        self._taken_kbps = np.zeros(len(self._spare_kbps))  # Of that, by the pairs that the next epoch admits.
+        self._has_lost_edge = np.zeros(len(self._all_channels), np.bool_)  # By channel, in that fault.
+
+    def restore_flags(self, refusals: Table, blocked_pairs: Pairs, is_new_leader: bool) -> None:
+        """Record which pairs the edges lack. A new leader assumes that all others are admitted, unless refused."""
+        flags, self._blocked_pairs = self._network.state.flags, blocked_pairs
+        if is_new_leader:
+            flags &= ~np.uint8(WAITING)
+            flags[refusals["channel"], refusals["edge"]] |= WAITING
+            flags[blocked_pairs] |= np.uint8(WAITING) * (flags[blocked_pairs] & (WATCHED | ACTIVE) == WATCHED)
+
+    def admit_saved_pairs(self, channels: NDArray[Any], refusals: Table, has_events: bool) -> None:
+        """Activate the saved routes of `channels`, which are ordered by value, except for the refused pairs.
+
+        The admitted pairs are first, then the events' idle edges, the joins that nodes have admitted, and the others.
+        """
+        network, editor = self._network, self._editor
+        with withhold_pairs(network, (refusals["channel"], refusals["edge"])):
+            pairs = find_flagged_pairs(network, channels, WAITING | WATCHED)
+            is_blocked = check_members(compute_pair_keys(*pairs), compute_pair_keys(*self._blocked_pairs))
+            is_blocked |= self._demand.is_off_air[pairs[0]]
+            with withhold_pairs(network, select_pairs(pairs, is_blocked)):
+                with withhold_pairs(network, select_pairs(pairs, ~is_blocked)):
+                    if has_events:  # The refusals omit the edges of an event that have no branch.
+                        editor.admit_saved_channels(channels, mask=REQUESTED & ~EXPECTED)
+                    editor.admit_saved_channels(channels)
+                editor.admit_saved_channels(channels[np.isin(channels, pairs[0][~is_blocked])])
+            editor.admit_saved_channels(channels[np.isin(channels, pairs[0][is_blocked])])
+            editor.complete_routes(channels)
+        self._record_served_pairs(sort_distinct(pairs[0]))
+
+    def set_off_air_channels(self, is_off_air: NDArray[np.bool_]) -> bool:
+        """Replace `Demand.is_off_air`, and return whether that may change a refusal."""
+        demand, records = self._demand, self._network.state.channels
+        is_changed, demand.is_off_air = is_off_air != demand.is_off_air, is_off_air
+        self._record_served_pairs(np.flatnonzero(is_changed & ~records["is_changed"]))
+        is_used = records["branch_count"] + records["unserved_count"] > 0
+        return bool((is_changed & is_used).any() and records["unserved_count"].any())
+
+    def record_epoch(self, retained_channels: NDArray[np.intp]) -> None:
+        """Admit the pairs that the epoch serves. `retained_channels` have branches, but have lost their origin."""
+        network, state = self._network, self._network.state
+        self._record_served_pairs(np.flatnonzero(state.channels["is_changed"]))
+        self._spare_kbps, self._taken_kbps[:] = (self._spare_kbps - self._taken_kbps).clip(0), 0
+        parts = (
+            find_unserved_pairs(network, self._all_channels, REQUESTED),
+            find_flagged_pairs(network, retained_channels, ACTIVE),
+        )
+        channels, edges = (np.concatenate(columns) for columns in zip(*parts, strict=True))
+        channels, edges = select_pairs((channels, edges), state.flags[channels, edges] & WAITING == 0)
+        keys, rows = np.unique(compute_pair_keys(channels, edges), return_index=True)
+        timeouts_s = np.full(len(keys), self._editor.now_s + INTERRUPTION_TIMEOUT_S)
+        _, new_rows, old_rows = np.intersect1d(keys, compute_pair_keys(*self._interrupted_pairs), True, True)
+        timeouts_s[new_rows] = self._timeouts_s[old_rows]
+        self._interrupted_pairs, self._timeouts_s = (channels[rows], edges[rows]), timeouts_s
+
+    def get_deadline_s(self) -> float | None:
+        """Return when `expire_interruptions` may next free capacity for a waiting pair."""
+        if not self._network.state.channels["unserved_count"].any():
+            return None
+        return float(self._timeouts_s.min(initial=self._hold_end_s if self._hold_end_s > -math.inf else math.inf))
+
+    def expire_interruptions(self) -> bool:
+        """Make the pairs whose streams have ended waiting, and return whether held capacity has become free."""
+        is_expired = self._timeouts_s <= self._editor.now_s
+        self._network.state.flags[select_pairs(self._interrupted_pairs, is_expired)] |= WAITING
+        self._interrupted_pairs = select_pairs(self._interrupted_pairs, ~is_expired)
+        self._timeouts_s = self._timeouts_s[~is_expired]
+        if has_ended := -math.inf < self._hold_end_s <= self._editor.now_s:
+            self._hold_end_s, self._has_lost_edge[:] = -math.inf, False
+        return has_ended
+
+    def start_hold(self, lost_edges: NDArray[np.intp]) -> None:
+        """Precedes a repair. The capacity that it frees stays available to the interrupted streams, for a heal."""
+        state, free_kbps = self._network.state, compute_free_kbps(self._network)
+        if self._hold_end_s > -math.inf:
+            free_kbps = np.minimum(free_kbps, self._spare_kbps)
+        is_scarce = free_kbps < _SCARCE_COPY_COUNT * state.channels["rate_kbps"].max(initial=0)
+        if is_scarce.any():
+            self._hold_end_s = self._editor.now_s + INTERRUPTION_TIMEOUT_S
+            self._spare_kbps = np.where(is_scarce, free_kbps.clip(0), np.inf)
+            self._has_lost_edge |= (state.flags[:, lost_edges] & (WATCHED | WAITING) == WATCHED).any(axis=1)
+
+    @contextmanager
+    def hold_capacity(self) -> Iterator[None]:
+        """Within the block, the capacity that is held for interrupted streams counts as used."""
+        if not self._find_held_channels().any():
+            yield
+            return
+        free_kbps = compute_free_kbps(self._network)
+        held_kbps = np.where(np.isfinite(self._spare_kbps), free_kbps, 0) - self._spare_kbps
+        self._add_used_kbps(held_kbps.clip(0))
+        yield
+        self._add_used_kbps(-held_kbps.clip(0))
+
+    def mark_refusals(self, refusals: Table) -> None:
+        """Replace `capacity` by `no_publisher` for waiting pairs. That ends their edges' subscriptions, too."""
+        is_marked = (refusals["resource"] >= Resource.TRUNK) & self._demand.is_off_air[refusals["channel"]]
+        is_marked &= self._network.state.flags[refusals["channel"], refusals["edge"]] & WAITING != 0
+        refusals["resource"][is_marked] = Resource.PUBLISHER
+        for field in ("resource_index", "required", "available"):
+            refusals[field][is_marked] = 0
+
+    def enforce_order(self, undo_log: UndoLog, channels: NDArray[Any] | None = None) -> bool:
+        """Take capacity from waiting pairs for the admitted ones of `channels`, and return whether a route changed.
+
+        By default, this is done for all channels, and also for the held capacity.
+        """
+        network, demand, state = self._network, self._demand, self._network.state
+        pairs = self._find_admitted_unserved_pairs(self._all_channels if channels is None else channels)
+        pairs = select_pairs(pairs, self._graph.check_feasible(pairs[0], state.nodes["site"][pairs[1]]))
+        is_held = self._find_held_channels() & (channels is None)
+        if not (len(pairs[0]) or is_held.any()):
+            return False
+        short_channels, free_kbps = sort_distinct(pairs[0]), compute_free_kbps(network)
+        is_contested = (free_kbps < estimate_required_kbps(network, short_channels).sum()) & (len(short_channels) > 0)
+        users = find_resource_users(network, is_contested | (np.isfinite(self._spare_kbps) & is_held.any()))
+        users = users[state.channels["is_changed"][users] | demand.is_off_air[users]]
+        users = sort_distinct(find_flagged_pairs(network, users, WAITING | ACTIVE)[0])
+        if len(users) == 0:
+            return False
+        all_channels = np.union1d(users, short_channels)
+        index, waiting = undo_log.save_channels(all_channels), find_flagged_pairs(network, all_channels, WAITING)
+        # The viewers of a lost edge resume at another one.
+        is_exempt = is_held | (demand.priorities > demand.priorities[is_held].min(initial=np.iinfo(np.int64).max))
+        is_off_air, is_expected = demand.is_off_air[waiting[0]], state.flags[waiting] & EXPECTED != 0
+        is_first = is_expected | (is_exempt[waiting[0]] & ~is_off_air)
+        with withhold_pairs(network, select_pairs(waiting, ~is_first)):
+            with withhold_pairs(network, select_pairs(waiting, is_first)):
+                self._editor.admit_channels(users)
+                self._router.serve_channels(short_channels)
+            if is_kept := is_held.any() or (state.flags[pairs] & ACTIVE).any():
+                self._router.serve_channels(sort_distinct(waiting[0][is_first]))
+        if not is_kept:
+            undo_log.undo_changes(index)
+            return False
+        with self.hold_capacity():
+            used_kbps = self._get_used_kbps()
+            for is_selected in (~is_first & ~is_off_air, ~is_first & is_off_air):
+                self._router.serve_channels(sort_distinct(waiting[0][is_selected]))
+            self._taken_kbps = (self._get_used_kbps() - used_kbps).clip(0) * is_held.any()
+        return True
+
+    def _find_held_channels(self) -> NDArray[np.bool_]:
+        """Return whether each channel has an interrupted stream for which capacity is held."""
+        is_held = self._has_lost_edge.copy()
+        if self._hold_end_s > -math.inf:
+            is_held[self._find_admitted_unserved_pairs(self._all_channels, WATCHED)[0]] = True
+        return is_held
+
+    def _find_admitted_unserved_pairs(self, channels: NDArray[Any], mask: int = REQUESTED) -> Pairs:
+        pairs = find_unserved_pairs(self._network, channels, mask)
+        return select_pairs(pairs, self._network.state.flags[pairs] & WAITING == 0)
+
+    def _record_served_pairs(self, channels: NDArray[Any]) -> None:
+        self._network.run_kernel(
+            _clear_waiting_flags, len(channels), channels.astype(np.int64), self._demand.is_off_air
+        )
+
+    def _get_used_kbps(self) -> NDArray[np.float64]:
+        return np.append(self._network.state.nodes["used_kbps"], self._network.state.hops["used_kbps"])
+
+    def _add_used_kbps(self, rates_kbps: NDArray[np.float64]) -> None:
+        state = self._network.state
+        state.nodes["used_kbps"] += rates_kbps[: len(state.nodes)]
+        state.hops["used_kbps"] += rates_kbps[len(state.nodes) :]

@@ -1,0 +1,203 @@
+"""Admitted pairs precede waiting ones, unservable demand takes nothing, and preemption ends the fewest viewers."""
+
+import pytest
+from msgspec.structs import replace
+
+from relaytree.model.directives import AudienceEvent, Directives
+from relaytree.model.node_plan import NO_NODE
+from relaytree.model.reports import NodeReport
+from relaytree.model.topology import Node, Site, Topology
+from relaytree.planning.engine import PlanningEngine
+from tests.support.admission_sequences import AdmissionSequence
+from tests.support.planning import LARGE_MBPS, EngineDriver, create_channel, create_trunk
+
+ORIGIN, BACKUP, NEAR, FAR = range(4)  # Each node has the site of the same index.
+ONE_CHANNEL_MBPS, TWO_CHANNELS_MBPS = 1.5, 2.5
+STREAMS, WAITING_PAIRS = {(0, FAR), (1, FAR)}, {(2, FAR), (3, FAR)}
+FAR_TRUNKS = {(ORIGIN, NEAR): LARGE_MBPS, (BACKUP, NEAR): LARGE_MBPS, (NEAR, FAR): TWO_CHANNELS_MBPS}
+
+
+def create_driver(capacities_mbps, *changes, prices=None):
+    """Return a cluster with one channel for each of `changes`, which are its fields. Both origins publish all."""
+    sites = tuple(Site(f"site-{index}", 0.5, 0.01) for index in range(4))
+    nodes = tuple(Node(f"node-{index}", index, "edge" if index >= NEAR else "origin", LARGE_MBPS) for index in range(4))
+    trunks = tuple(
+        create_trunk(*ends, (prices or {}).get(ends, 0.5), capacity_mbps=mbps) for ends, mbps in capacities_mbps.items()
+    )
+    channels = tuple(replace(create_channel(index), **fields) for index, fields in enumerate(changes))
+    driver = EngineDriver(Topology(sites, nodes, trunks, channels))
+    for origin in (ORIGIN, BACKUP):
+        report_publishers(driver, origin, range(len(channels)))
+    driver.settle()
+    return driver
+
+
+def report_publishers(driver, origin, channels, **fields):
+    driver.engine.handle_report(NodeReport(origin, 1, driver.plan.epoch, published_channels=list(channels), **fields))
+
+
+def request_pairs(driver, pairs, viewer_count=1):
+    driver.set_viewers(pairs, viewer_count, is_blocked=True)
+    return driver.settle().served_pairs
+
+
+def create_full_trunk(**fields):
+    driver = create_driver(FAR_TRUNKS, *[fields] * 4)
+    request_pairs(driver, STREAMS)
+    assert request_pairs(driver, WAITING_PAIRS, 100) == STREAMS
+    return driver
+
+
+def list_refused_pairs(results):
+    return {(channel, edge) for result in results for edge, channel, *_ in result.plan.refusals.tolist()}
+
+
+@pytest.mark.parametrize("cause", ["crash", "stall", "drain"])
+def test_change_of_origin_keeps_the_admitted_pairs(cause):
+    driver = create_full_trunk(backup_origin=BACKUP)
+    if cause == "crash":
+        driver.engine.set_lost(frozenset([ORIGIN]), frozenset())
+    elif cause == "stall":
+        report_publishers(driver, ORIGIN, [], stalled_channels=(0, 1, 2, 3))
+    else:
+        driver.engine.set_directives(Directives(drained_nodes=frozenset([ORIGIN])))
+    assert list_refused_pairs(driver.run_for(2)) == WAITING_PAIRS
+    assert {driver.plan.get_active_origin(channel) for channel, _ in STREAMS} == {BACKUP}
+
+
+@pytest.mark.parametrize(("duration_s", "expected"), [(1, STREAMS), (5, WAITING_PAIRS)])
+def test_heal_serves_the_interrupted_pairs_while_their_streams_are_open(duration_s, expected):
+    driver = create_full_trunk()
+    driver.engine.set_lost(frozenset(), frozenset({(NEAR, FAR)}))
+    driver.run_for(duration_s)
+    driver.engine.set_lost(frozenset(), frozenset())
+    assert driver.settle().served_pairs == expected
+
+
+@pytest.mark.parametrize("loss", [(frozenset(), frozenset({(NEAR, FAR)})), (frozenset([FAR]), frozenset())])
+@pytest.mark.parametrize("is_healed", [False, True])
+def test_capacity_before_a_fault_is_held_until_the_streams_end(loss, is_healed):
+    driver = create_driver({(ORIGIN, NEAR): TWO_CHANNELS_MBPS, (NEAR, FAR): LARGE_MBPS}, {}, {}, {})
+    request_pairs(driver, STREAMS)
+    request_pairs(driver, [(2, NEAR)], 100)
+    driver.engine.set_lost(*loss)
+    driver.run_for(1)
+    assert driver.get_refusal_reasons()[2, NEAR] == "capacity"
+    if is_healed:
+        driver.engine.set_lost(frozenset(), frozenset())
+    assert driver.settle(1.2).served_pairs == (STREAMS if is_healed else {(2, NEAR)})
+
+
+@pytest.mark.parametrize("has_new_leader", [False, True])
+def test_request_that_meets_a_new_planner_displaces_no_stream(has_new_leader):
+    driver = create_driver(FAR_TRUNKS, {}, {}, {})
+    request_pairs(driver, STREAMS)
+    if has_new_leader:
+        driver.engine = PlanningEngine(driver.plan)
+        driver.set_viewers(STREAMS, 1)
+    driver.set_viewers([(2, FAR)], 100)
+    driver.engine.report_routes(driver.plan.epoch, [(2, FAR, NO_NODE)])
+    topology = driver.plan.topology
+    driver.engine.set_topology(replace(topology, channels=(*topology.channels, create_channel(3))))
+    assert list_refused_pairs(driver.run_for(3)) == {(2, FAR)}
+
+
+@pytest.mark.parametrize("reason", ["no_publisher", "unreachable"])
+def test_channel_preempts_only_once_it_can_be_served(reason):
+    driver = create_driver(FAR_TRUNKS, {}, {}, {"priority": 1, "origin": BACKUP})
+    request_pairs(driver, STREAMS)
+    driver.set_viewers([(0, FAR)], 2)
+    report_publishers(driver, BACKUP, [] if reason == "no_publisher" else [2])
+    driver.engine.set_lost(frozenset([BACKUP] if reason == "unreachable" else []), frozenset())
+    driver.settle()
+    assert request_pairs(driver, [(2, FAR)]) == STREAMS
+    assert driver.get_refusal_reasons() == {(2, FAR): reason}
+    driver.engine.set_lost(frozenset(), frozenset())
+    report_publishers(driver, BACKUP, [2])
+    assert driver.settle(0.2).served_pairs == {(0, FAR), (2, FAR)}
+
+
+def test_audience_without_a_publisher_yields_to_a_live_channel():
+    driver = create_driver(FAR_TRUNKS, {}, {}, {"priority": 1}, {})
+    report_publishers(driver, ORIGIN, [0, 1])
+    assert request_pairs(driver, WAITING_PAIRS, 100) == WAITING_PAIRS
+    driver.set_viewers(STREAMS, 1, is_blocked=True)
+    assert driver.settle(0.2).served_pairs == STREAMS
+    assert driver.get_refusal_reasons() == dict.fromkeys(WAITING_PAIRS, "no_publisher")
+
+
+def test_open_streams_keep_their_capacity_without_a_publisher():
+    driver = create_full_trunk()
+    report_publishers(driver, ORIGIN, [2, 3])
+    assert list_refused_pairs(driver.run_for(40)) == WAITING_PAIRS
+
+
+def test_trees_of_a_lost_origin_yield_after_their_streams_have_ended():
+    driver = create_driver(FAR_TRUNKS, {}, {}, {"origin": BACKUP})
+    request_pairs(driver, STREAMS)
+    driver.engine.set_lost(frozenset([ORIGIN]), frozenset())
+    driver.set_viewers([(2, FAR)], 1, is_blocked=True)
+    driver.run_for(1.5)
+    assert driver.get_refusal_reasons()[2, FAR] == "capacity"
+    driver.run_for(1)
+    assert (2, FAR) not in driver.get_refusal_reasons()
+
+
+def test_idle_edge_of_an_event_preempts_nothing():
+    trunks = dict.fromkeys([(ORIGIN, NEAR), (ORIGIN, FAR)], ONE_CHANNEL_MBPS)
+    driver = create_driver(trunks, {}, {}, {"priority": 1})
+    request_pairs(driver, [(0, NEAR), (1, FAR)])
+    driver.engine.set_directives(Directives(events=(AudienceEvent("final", 2, (NEAR, FAR), 1000, 0.0, 1e6),)))
+    driver.settle()
+    assert request_pairs(driver, [(2, NEAR)]) == {(2, NEAR), (1, FAR)}
+
+
+def create_full_backup_trunk(priority):
+    trunks = {(ORIGIN, NEAR): LARGE_MBPS, (BACKUP, NEAR): ONE_CHANNEL_MBPS}
+    driver = create_driver(trunks, {"backup_origin": BACKUP, "priority": priority}, {"origin": BACKUP})
+    assert len(request_pairs(driver, [(0, NEAR), (1, NEAR)])) == 2
+    return driver
+
+
+def test_failover_after_a_cut_preempts_a_lower_priority():
+    driver = create_full_backup_trunk(priority=1)
+    driver.engine.set_lost(frozenset(), frozenset({(ORIGIN, NEAR)}))
+    assert driver.settle(0).served_pairs == {(0, NEAR)}
+
+
+@pytest.mark.parametrize("stalled_channels", [(), (0,)])
+def test_silent_channel_fails_over_only_once_its_successor_has_capacity(stalled_channels):
+    driver = create_full_backup_trunk(priority=0)
+    report_publishers(driver, ORIGIN, [], stalled_channels=stalled_channels)
+    assert not list_refused_pairs(driver.run_for(5))
+    assert driver.plan.get_active_origin(0) == ORIGIN
+    driver.set_viewers([(1, NEAR)], 0)
+    assert driver.settle().paths[0, NEAR] == [NEAR, BACKUP]
+
+
+@pytest.mark.parametrize("direct_price", [0.1, 5])
+def test_preemption_takes_the_path_with_the_fewest_viewers(direct_price):
+    trunks = {(ORIGIN, FAR): ONE_CHANNEL_MBPS, (ORIGIN, NEAR): ONE_CHANNEL_MBPS, (NEAR, FAR): LARGE_MBPS}
+    driver = create_driver(trunks, {}, {}, {"priority": 1}, prices={(ORIGIN, FAR): direct_price})
+    request_pairs(driver, [(0, NEAR)])
+    request_pairs(driver, [(1, FAR)], 50_000)
+    assert request_pairs(driver, [(2, FAR)]) == {(1, FAR), (2, FAR)}
+
+
+@pytest.mark.parametrize(
+    "viewer_counts",
+    [{(0, FAR): 1, (0, NEAR): 5000, (1, FAR): 4000}, {(0, FAR): 70_000, (1, FAR): 1_000_000}],
+    ids=["audience elsewhere", "large audiences"],
+)
+def test_preemption_counts_the_viewers_that_it_would_end(viewer_counts):
+    driver = create_driver(FAR_TRUNKS, {}, {"bitrate_kbps": 1050}, {"priority": 1})
+    for pair, viewer_count in viewer_counts.items():
+        request_pairs(driver, [pair], viewer_count)
+    driver.engine.set_topology(replace(driver.plan.topology))
+    request_pairs(driver, [(2, FAR)])
+    assert driver.get_refusal_reasons() == {(0, FAR): "capacity"}
+
+
+@pytest.mark.parametrize("seed", range(4))
+def test_random_changes_and_faults_keep_the_admission_rules(seed):
+    AdmissionSequence(seed).run_steps(8)
