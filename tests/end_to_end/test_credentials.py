@@ -60,6 +60,9 @@ async def test_tokens_and_keys_rotate_while_a_viewer_watches(deployment: Deploym
         await wait_for_status_code(signed_token, 200)
         assert await fetch_status_code(deployment, signed_token, "film") == 403
         assert await fetch_status_code(deployment, signed_token, viewer_count=2) == 403
+        srt_token = (await operator.run_command("token", "issue", "publish", "--srt", "--channel", "news")).strip()
+        assert await fetch_status_code(deployment, srt_token) == 401
+        assert "--channel" in await operator.run_command("token", "issue", "publish", "--srt", expected_status=2)
 
         await operator.run_command("token", "rotate", "view", "--overlap-s", 600)
         await operator.run_command("token", "rotate", "admin", "--overlap-s", 0)

@@ -35,6 +35,8 @@ def test_signed_token_gives_its_role_and_channel_and_counts_as_one_viewer(algori
         (CLAIMS | {"role": "admin"}, "role"),
         (CLAIMS | {"viewers": 0}, "viewers"),
         (CLAIMS | {"aud": "billing"}, "aud"),
+        (CLAIMS | {"aud": "relaytree-srt", "channel": "news"}, "aud"),
+        (CLAIMS | {"aud": "relaytree-srt", "role": "publish"}, "aud"),
     ],
 )
 def test_invalid_claims_are_named(claims: dict, cause: str) -> None:

@@ -17,7 +17,14 @@ from relaytree.model.errors import InputError
 from relaytree.runtime import identity
 from relaytree.runtime.config import SIGNING_KEY_FILE, TOKENS_FILE, hash_token, load_tokens
 from relaytree.runtime.private_files import lock_directory, write_private_file
-from relaytree.runtime.signed_tokens import Claims, encode_public_key, normalize_public_key, sign_token
+from relaytree.runtime.signed_tokens import (
+    AUDIENCE,
+    SRT_AUDIENCE,
+    Claims,
+    encode_public_key,
+    normalize_public_key,
+    sign_token,
+)
 
 command = typer.Typer(help="Issue signed tokens, and replace tokens and signing keys.", no_args_is_help=True)
 
@@ -85,14 +92,18 @@ def issue_token(
     channel: Annotated[str | None, typer.Option(show_default="every channel")] = None,
     lifetime_s: Annotated[int, typer.Option(min=1)] = 3600,
     viewers: Annotated[int, typer.Option(min=1, help="The most viewers that one subscription stands for.")] = 1,
+    is_srt: Annotated[bool, typer.Option("--srt", help="For a publisher's SRT stream ID; HTTP rejects it.")] = False,
     config_directory: ConfigDirectory = None,
     state_directory: LocalStateDirectory = None,
 ) -> None:
     """Print a signed, expiring token."""
+    if is_srt and (role != SignedRole.PUBLISH or channel is None):
+        raise InputError("--srt requires the role `publish` and --channel")
     key_path = AdminClient(config_directory, state_directory).config_directory / SIGNING_KEY_FILE
     if not key_path.exists():
         raise InputError(f"{key_path} does not exist; create it with `relaytree token rotate key`")
     claims = {"role": role.value, "exp": int(time.time()) + lifetime_s, "channel": channel, "viewers": viewers}
+    claims["aud"] = SRT_AUDIENCE if is_srt else AUDIENCE
     print(sign_token(msgspec.convert(claims, Claims), key_path.read_bytes()))
 
 

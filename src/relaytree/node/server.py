@@ -82,7 +82,9 @@ class NodeApi:
         """On an origin: listen on its channels' input URLs from now on."""
         authorize_token = self._server.authorize_token
         settings = SrtSettings(
-            lambda token, name: authorize_token(token, "publish", name), process_directory, requires_encryption
+            lambda token, name: authorize_token(token, "publish", name, is_srt=True),
+            process_directory,
+            requires_encryption,
         )
         self._listeners = InputListeners(self._data_plane.plan, self._publishing, settings)
         self._server.metrics.add_source(self._publishing.monitor.collect_metrics)

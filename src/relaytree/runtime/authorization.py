@@ -21,6 +21,7 @@ class Permission(NamedTuple):
     credential_id: bytes  # For `is_revoked`.
     channel: str | None = None  # None: every channel.
     max_viewer_count: int | None = None  # For one subscription. None: any number.
+    is_srt_only: bool = False
 
 
 class Authorizer:
@@ -66,7 +67,9 @@ class Authorizer:
         if not keys or token.count(".") != 2:
             raise UnknownTokenError("the token is unknown")
         claims, public_key = verify_signed_token(token, keys)
-        return Permission(claims.role, keys[public_key].encode_id(), claims.channel, claims.viewers)
+        return Permission(
+            claims.role, keys[public_key].encode_id(), claims.channel, claims.viewers, claims.is_srt_only()
+        )
 
 
 def list_initial_credentials(token_roles: Mapping[str, TokenRole]) -> tuple[Credential, ...]:

@@ -155,7 +155,7 @@ class HttpServer:
         self._initial_status: dict[str, object] = {}
         self.limits = limits
         self._request_buckets = {
-            name: _create_request_bucket(limits) for name in (*get_args(TokenRole), "unauthenticated", "public")
+            name: _create_request_bucket(limits) for name in (*get_args(TokenRole), "srt", "unauthenticated", "public")
         }
         self.view_reserve = RequestReserve(self._request_buckets["view"])
         self._error_counts: Counter[str] = Counter()
@@ -329,10 +329,14 @@ class HttpServer:
     def get_error_count(self, reason: str) -> int:
         return self._error_counts[reason]
 
-    def authorize_token(self, token: str, required_role: TokenRole, channel_name: str | None) -> Permission:
+    def authorize_token(
+        self, token: str, required_role: TokenRole, channel_name: str | None, is_srt: bool = False
+    ) -> Permission:
         """Count a request, and raise `HttpError` unless `token` and the rate limit permit it."""
         try:
-            permission = role, _, channel, _ = self.authorizer.verify_token(token)
+            permission = role, _, channel, _, is_srt_only = self.authorizer.verify_token(token)
+            if is_srt_only and not is_srt:
+                raise InvalidTokenError("the token is valid only as an SRT stream ID")
         except UnknownCredentialsError as error:
             self._count_request("unauthenticated")
             refusal = self._find_unready_reason() or Refusal("not_ready", "the process has no current epoch")
@@ -340,7 +344,7 @@ class HttpServer:
         except InvalidTokenError as error:
             self._count_request("unauthenticated")
             raise UnauthenticatedError(401, "unauthorized", f"{error}; expected the {required_role} token") from error
-        self._count_request(role, channel_name)
+        self._count_request("srt" if is_srt_only else role, channel_name)  # Anybody may have read a stream ID.
         if role != required_role:
             raise HttpError(403, "forbidden", f"the token has the role {role}; expected the {required_role} token")
         if channel is not None and channel_name not in (None, channel):

@@ -17,6 +17,7 @@ from relaytree.model.errors import InputError
 PublicKey = ec.EllipticCurvePublicKey | ed25519.Ed25519PublicKey | rsa.RSAPublicKey
 
 AUDIENCE = "relaytree"  # Optional in a token. One that names only other audiences is rejected.
+SRT_AUDIENCE = "relaytree-srt"  # SRT sends its stream ID unencrypted, so no HTTP request accepts such a token.
 _MIN_RSA_KEY_BITS = 2048
 
 
@@ -26,6 +27,13 @@ class Claims(msgspec.Struct, frozen=True, omit_defaults=True):
     channel: str | None = None
     viewers: Annotated[int, msgspec.Meta(ge=1)] = 1
     aud: str | list[str] = AUDIENCE
+
+    def has_audience(self, audience: str) -> bool:
+        return audience in ([self.aud] if isinstance(self.aud, str) else self.aud)
+
+    def is_srt_only(self) -> bool:
+        is_scoped = self.role == "publish" and self.channel is not None
+        return is_scoped and self.has_audience(SRT_AUDIENCE) and not self.has_audience(AUDIENCE)
 
 
 @functools.lru_cache(maxsize=64)
@@ -68,8 +76,8 @@ def verify_signed_token(token: str, public_key_pems: Iterable[str]) -> tuple[Cla
                 # An issuer's clock may be ahead of this one, so `iat` can be in the future.
                 payload = jwt.decode(token, _load_public_key(pem), options={"verify_iat": False, "verify_aud": False})
                 claims = msgspec.convert(payload, Claims)
-                if AUDIENCE not in ([claims.aud] if isinstance(claims.aud, str) else claims.aud):
-                    raise jwt.InvalidAudienceError(f"aud does not name {AUDIENCE}")
+                if not (claims.has_audience(AUDIENCE) or claims.is_srt_only()):
+                    raise jwt.InvalidAudienceError(f"aud names neither {AUDIENCE}, nor {SRT_AUDIENCE} for one channel")
                 return claims, pem
     except (jwt.PyJWTError, msgspec.ValidationError, UnicodeError) as error:
         raise InvalidTokenError(f"the signed token is invalid: {error}") from error

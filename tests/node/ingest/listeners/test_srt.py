@@ -5,6 +5,7 @@ import subprocess
 from contextlib import asynccontextmanager
 from urllib.parse import quote
 
+import aiohttp
 import pytest
 from structlog.testing import capture_logs
 
@@ -12,6 +13,8 @@ from relaytree.model.addresses import split_address
 from relaytree.node.ingest.listeners.srt import PASSPHRASE_FILE
 from relaytree.node.ingest.mpegts import NULL_PACKET
 from relaytree.runtime.config import hash_token
+from relaytree.runtime.identity import encode_key, generate_key
+from relaytree.runtime.signed_tokens import Claims, encode_public_key, sign_token
 from tests.support.headends import allocate_udp_address, create_pictures, open_sender, send_datagrams, split_datagrams
 from tests.support.srt import open_lossy_proxy, requires_srt_tools, run_process
 from tests.support.waiting import wait_until
@@ -146,3 +149,38 @@ async def test_revocation_disconnects_a_caller(origin, address):
         origin.data_plane.rotate_credential("publish", hash_token("second"), 0)
         await asyncio.wait_for(send_stream.process.wait(), 10)
         assert origin.get_health().state == "absent"
+
+
+@pytest.fixture
+async def public_address(origin, tmp_path):
+    (tmp_path / PASSPHRASE_FILE).write_text(PASSPHRASE)
+    port = split_address(allocate_udp_address())[1]
+    origin.set_input_url(f"srt://0.0.0.0:{port}?source=127.0.0.1")
+    return f"127.0.0.1:{port}"
+
+
+def issue_token(origin, audience):
+    origin.data_plane.rotate_credential("key", encode_public_key((key := generate_key()).public_key()), 0)
+    return sign_token(Claims("publish", 1 << 33, "channel-1", aud=audience), encode_key(key))
+
+
+@pytest.mark.parametrize("audience", [None, "relaytree", ["relaytree", "relaytree-srt"]])
+async def test_listener_beyond_loopback_rejects_a_token_that_http_accepts(origin, public_address, audience):
+    token = "publish-token" if audience is None else issue_token(origin, audience)
+    async with call_listener(public_address, token, f"&passphrase={PASSPHRASE}"):
+        health = await origin.wait_for_health(lambda health: health.message)
+    assert "--srt" in health.message and health.state == "absent"
+
+
+async def test_reader_of_a_stream_id_cannot_publish(origin, public_address):
+    token = issue_token(origin, "relaytree-srt")
+    async with connect_caller(origin, public_address, token, f"&passphrase={PASSPHRASE}") as send_stream:
+        url = f"{origin.node.url}/v1/channels/channel-1/stream.ts?token={token}"
+        async with aiohttp.request("PUT", url, data=OTHER_STREAM) as response:
+            assert response.status == 401
+        async with call_listener(public_address, token) as stray:
+            await asyncio.wait_for(stray.stderr.readuntil(b"REJECT"), 20)
+        await send_stream(STREAM)
+        await origin.wait_for_output(STREAM)
+        issue_token(origin, "relaytree-srt")
+        await asyncio.wait_for(send_stream.process.wait(), 10)

@@ -1,4 +1,4 @@
-"""A channel's SRT input. Each caller is a publisher, and its stream ID holds the publish token."""
+"""A channel's SRT input. Each caller is a publisher, and its stream ID holds a token."""
 
 import asyncio
 import math
@@ -22,6 +22,7 @@ from relaytree.node.ingest.listeners.picture_buffer import (
 from relaytree.node.ingest.listeners.sessions import Session, log_rejection
 from relaytree.node.ingest.listeners.udp_sockets import decode_socket_address, open_udp_socket
 from relaytree.node.ingest.publishing import PublishingService, Sender, parse_role
+from relaytree.runtime.authorization import Permission
 from relaytree.runtime.http import HANDLER_ERRORS, HttpError, describe_error
 
 PASSPHRASE_FILE = "srt-passphrase.txt"  # In an origin's process directory.
@@ -29,15 +30,19 @@ PASSPHRASE_FILE = "srt-passphrase.txt"  # In an origin's process directory.
 _PASSPHRASE_SIZES = range(10, 80)
 _KEY_VALUE_PREFIX = "#!::"  # Of a stream ID that follows SRT's access control guidelines.
 _REJECTION_LOG_INTERVAL_S = 1.0  # A caller repeats its handshake several times a second.
+_EXPOSED_TOKEN_MESSAGE = (
+    "the unencrypted stream ID has exposed a token that is also valid for HTTP, so rotate it; "
+    "expected a token from `relaytree token issue publish --srt --channel CHANNEL`"
+)
 _messages = allocate_pages(MAX_POLL_BYTES)  # Of one connection in one poll.
 _MESSAGES_ADDRESS = _messages.ctypes.data
 
 
 class SrtSettings(NamedTuple):
     # Raises `HttpError` unless the token may publish the channel with that name. Any thread may call it.
-    check_token: Callable[[str, str], object]
+    check_token: Callable[[str, str], Permission]
     process_directory: Path
-    requires_encryption: bool  # Except on loopback.
+    requires_encryption: bool  # Except on loopback. A stream ID then needs a token that only SRT accepts.
 
 
 def parse_stream_id(stream_id: bytes, channel_name: str) -> tuple[str, Role]:
@@ -125,7 +130,9 @@ class SrtListener:
     def _check_caller(self, srt_socket: int, address: bytes, stream_id: bytes) -> int | None:
         """Implements `CheckCaller`. libsrt then rejects a caller whose passphrase differs, or that alone has one."""
         try:
-            self._settings.check_token(parse_stream_id(stream_id, self._channel_name)[0], self._channel_name)
+            token, _ = parse_stream_id(stream_id, self._channel_name)
+            if not self._settings.check_token(token, self._channel_name).is_srt_only and self._requires_encryption:
+                raise HttpError(403, "forbidden", _EXPOSED_TOKEN_MESSAGE)
             self._library.set_option(srt_socket, Option.PASSPHRASE, self._read_passphrase())
         except (*HANDLER_ERRORS, OSError) as cause:
             error = HttpError(
