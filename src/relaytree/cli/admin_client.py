@@ -63,7 +63,7 @@ class AdminClient:
         *segments: str,
         query: Mapping[str, str] = {},
         body: object = None,
-        version: str | None = None,
+        version: str | None = __version__,
     ) -> bytes:
         """Return the response body of the leader's /v1/SEGMENTS. A leader that lacks `version` gets no request."""
         path = "/".join(quote(segment, safe="") for segment in segments)
@@ -71,7 +71,7 @@ class AdminClient:
             return asyncio.run(self._call_leader(method, path, query, body, version))
 
     def fetch_json(self, method: str, *segments: str, query: Mapping[str, str] = {}, body: object = None) -> Any:
-        return msgspec.json.decode(self.call_leader(method, *segments, query=query, body=body, version=__version__))
+        return msgspec.json.decode(self.call_leader(method, *segments, query=query, body=body))
 
     async def _call_leader(
         self, method: str, path: str, query: Mapping[str, str], body: object, version: str | None

@@ -18,7 +18,8 @@ def command(
     is_json: JsonFlag = False,
 ) -> None:
     """Copy the saved epochs of a running cluster, with its topology, drains, events and bill history."""
-    write_private_file(path, AdminClient(config_directory, state_directory).call_leader("GET", "backup"))
+    content = AdminClient(config_directory, state_directory).call_leader("GET", "backup", version=None)
+    write_private_file(path, content)
     last = read_backup(path).log.last
     if is_json:
         print_json({"path": str(path), "epoch": last.epoch, "epoch_hash": last.epoch_hash})

@@ -22,7 +22,8 @@ def command(
     """Write the live topology and demand as a scenario, for `plan` and `apply`, and past peaks for `order`."""
     if any(directory.glob("*")):
         raise InputError(f"{directory} is not empty")
-    content = AdminClient(config_directory, state_directory).call_leader("GET", "export", query={"days": str(days)})
+    client = AdminClient(config_directory, state_directory)
+    content = client.call_leader("GET", "export", query={"days": str(days)}, version=None)
     with zipfile.ZipFile(io.BytesIO(content)) as archive:
         archive.extractall(directory)
         file_names = sorted(item.filename for item in archive.infolist() if not item.is_dir())
