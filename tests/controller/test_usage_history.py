@@ -1,20 +1,31 @@
+import asyncio
 import csv
 import gzip
 import io
+import math
 import zipfile
+from array import array
+from types import SimpleNamespace
 
+import msgspec
 import numpy as np
 import pytest
 
-from relaytree.controller.admin import usage_history
+from relaytree.controller.admin import billed_log, usage_history
 from relaytree.controller.admin.bill_report import BillQuery, create_bill_report
 from relaytree.controller.admin.export import create_scenario_archive
 from relaytree.controller.admin.ledger import Ledger
 from relaytree.controller.admin.peak_recorder import PeakRecorder
 from relaytree.controller.admin.usage_history import DAY_S, MAX_DAY_COUNT, UsageHistory, create_peak_demand
+from relaytree.controller.planner.replica import PlannerReplica
 from relaytree.controller.report_table import DemandRows
+from relaytree.model.control_messages import SequencedReport
+from relaytree.model.reports import NodeReport
 from relaytree.model.scenario_files import read_scenario
+from relaytree.planning.settings import PlannerSettings
+from relaytree.runtime.logs import EventLog
 from tests.controller.test_admin import NEW_YEAR_S, TOPOLOGY, create_plan
+from tests.support.waiting import wait_until
 
 PLAN = create_plan(1, {(0, 1): 1000})
 
@@ -86,3 +97,34 @@ def test_leader_proposes_only_a_demand_above_the_saved_peak_of_its_day():
     assert (recorder.pop_peak(30).time_s, recorder.pop_peak(60)) == (20, None)
     recorder.record_demand(PLAN, small, saved_peaks, DAY_S)
     assert recorder.pop_peak(DAY_S).day == 1
+
+
+async def sample_peak(is_leader):
+    """Return a `BilledLog` that has sampled one pair, and the list of the peaks that it proposes."""
+
+    async def propose(_epoch, data):
+        peaks.append(msgspec.msgpack.decode(data, type=billed_log._Payload).peak_demand)
+
+    replica, peaks = PlannerReplica(TOPOLOGY, PlannerSettings(), EventLog(None, "planner-1")), []
+    replica.saved.plan, replica.planning.is_leader = PLAN, is_leader
+    replica.planning.add_report(SequencedReport(1, 1, NodeReport(1, 1, 1, True), array("I", [0, 5]).tobytes()))
+    log, status = billed_log.BilledLog(replica, 1), SimpleNamespace(role="follower", leader_name="planner-2")
+    log._log = SimpleNamespace(propose=propose, get_last_entry_age_s=lambda: None, get_status=lambda: status)
+    log.has_frontend_contact, replica.planning.request_epoch = lambda: True, lambda: log.propose(2, b"")
+    async with asyncio.TaskGroup() as tasks:
+        task = tasks.create_task(log._sample_demand())
+        await wait_until(lambda: peaks if is_leader else log._peaks.is_peak_due(math.inf), 10)
+        task.cancel()
+    return log, peaks
+
+
+async def test_leader_saves_a_peak_that_no_other_epoch_follows():
+    _, (peak,) = await sample_peak(is_leader=True)
+    assert peak.demand_mbps == pytest.approx(PLAN.get_descriptor(0).mean_kbps / 1000)
+
+
+async def test_new_leader_saves_the_peak_that_it_saw_as_a_follower():
+    log, peaks = await sample_peak(is_leader=False)
+    await log.handle_leadership(True)
+    await log.propose(2, b"")
+    assert peaks[0].demand_mbps == pytest.approx(PLAN.get_descriptor(0).mean_kbps / 1000)

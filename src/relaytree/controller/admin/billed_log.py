@@ -155,12 +155,14 @@ class BilledLog:
         self._replica.record_epoch_loss(snapshot.epoch_loss)
         self._timeline.saved = snapshot.timeline
         self.problems.load_saved_rows(snapshot.problems)
-        previous_epoch = self._replica.saved.epoch
+        previous_epoch, previous_skip = self._replica.saved.epoch, self._replica.saved.skip
         async with self._ledger_lock:
             await self._replica.load_snapshot(epoch, epoch_hash, snapshot.plan)
             self._ledger = Ledger.decode(snapshot.ledger)
             # Across a skip, epochs may be lost, and the duration rests on wall clocks if the machines have rebooted.
             self._is_charge_estimated = (skip := self._replica.saved.skip) is not None and skip.epoch == epoch
+            if skip != previous_skip:
+                self._peaks = PeakRecorder()  # Its indexes may be those of a lost topology.
             if skip != EpochSkip(previous_epoch, epoch):
                 self._proposal_time_s = math.inf
                 await self._finish_charge()
@@ -183,7 +185,8 @@ class BilledLog:
         )
 
     async def handle_leadership(self, is_leader: bool) -> None:
-        self._unsaved_shares, self._peaks = None, PeakRecorder()
+        self._unsaved_shares = None
+        self._peaks.handle_leadership()
         self.problems.discard_unsaved_changes()
         if not is_leader:
             self._resignation_time_s = time.monotonic()
@@ -211,15 +214,25 @@ class BilledLog:
         if self._charge is not None:
             await asyncio.shield(self._charge)
 
+    def _is_following(self) -> bool:
+        """Return whether this replica has the current plan and reports of another leader."""
+        status = self._log.get_status()
+        return status.role == "follower" and status.leader_name is not None and self.has_frontend_contact()
+
     async def _sample_demand(self) -> None:
         while True:
             # CPU time, because a wait for a busy host would leave the shares outdated for 50 times as long.
-            start_time_s, plan = time.process_time(), self._replica.saved.plan
-            if self._replica.planning.is_leader and plan is not None:
-                demand = await get_live_demand(self._replica, plan.topology)
-                shares = await asyncio.to_thread(compute_channel_shares, plan, demand)
-                self._unsaved_shares = shares.tobytes()
-                await asyncio.to_thread(self._peaks.record_demand, plan, demand, self._ledger.usage.peaks, time.time())
+            start_time_s, plan, planning = time.process_time(), self._replica.saved.plan, self._replica.planning
+            if planning.is_leader and self._peaks.is_peak_due(time.monotonic()):  # No epoch has followed its sample.
+                await planning.request_epoch()
+            is_leader, is_following = planning.is_leader, self._is_following()
+            if is_following:
+                self._peaks.discard_old_peak(time.time())
+            if (is_leader or is_following) and plan is not None:
+                peaks, demand = self._peaks, await get_live_demand(self._replica, plan.topology)
+                await asyncio.to_thread(peaks.record_demand, plan, demand, self._ledger.usage.peaks, time.time())
+                if is_leader:
+                    self._unsaved_shares = (await asyncio.to_thread(compute_channel_shares, plan, demand)).tobytes()
             await asyncio.sleep(
                 max(MIN_SHARE_INTERVAL_S, (time.process_time() - start_time_s) / MAX_SHARE_CPU_FRACTION)
             )
