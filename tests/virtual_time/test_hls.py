@@ -423,3 +423,58 @@ def test_program_follows_a_rendition_to_its_backup_origin_and_stays_aligned(tmp_
     check_recordings(low)
     names = list(high.media)[-31:-1]
     assert [high.media[name] for name in names] == [low.media.get(name) for name in names]
+
+
+async def request_variant_uris(session, clip_path):
+    session.publish(clip_path)
+    await asyncio.sleep(WARM_UP_S)
+    uris = []
+    for edge, headers in itertools.product(sources.EDGES, ({}, {"Range": "bytes=0-"})):
+        async with session.http.get(
+            sources.get_index_url(session.cluster, edge, "news", "watch"), headers=headers
+        ) as response:
+            uris.append(
+                (
+                    str(response.url.origin()),
+                    parse_playlist(await response.text()).playlists[0].uri,
+                    len(response.history),
+                )
+            )
+    return uris
+
+
+def test_steered_session_names_its_edge_also_without_a_redirect(tmp_path, clip_path):
+    uris = simulate(tmp_path, 10, request_variant_uris, clip_path)
+    assert all(uri.startswith(f"{edge_url}/v1/hls/") for edge_url, uri, _ in uris)
+    assert not all(redirects for _, _, redirects in uris)
+
+
+async def pause_edge(session, clip_path):
+    session.publish(clip_path)
+    await asyncio.sleep(WARM_UP_S)
+    url, _ = await session.open_session("edge-1")
+    await fetch(session.http, url)
+    fault = await session.injector.apply_fault("pause", "node:edge-1")
+    await asyncio.sleep(25)
+    await session.injector.undo_fault(fault)
+    await asyncio.sleep(4)
+    return (await fetch(session.http, url))[0]
+
+
+def test_pause_of_an_edge_expires_no_session(tmp_path, clip_path):
+    assert simulate(tmp_path, 10, pause_edge, clip_path) == 200
+
+
+async def share_session(session, clip_path):
+    session.publish(clip_path)
+    await asyncio.sleep(WARM_UP_S)
+    urls = await session.open_session("edge-1")
+    recordings = [session.follow(url, is_low_latency=False) for url in urls * 2]
+    await asyncio.sleep(30)
+    return recordings
+
+
+def test_two_edges_of_a_session_share_its_rate_limit(tmp_path, clip_path):
+    recordings = simulate(tmp_path, 10, share_session, clip_path)
+    assert 60 < 2 * sum(len(recording.media) for recording in recordings) <= 30 + 1.5 * 30 + 20
+    assert {status for recording in recordings for _, status in recording.errors} == {429}

@@ -54,7 +54,17 @@ class SessionQuery(msgspec.Struct, tag=True):
     start_time_s: int
 
 
-Request = SessionQuery | RedirectNotice | TunnelRequest | PingRequest | StandbyRequest | SwitchoverRequest
+class SessionUsage(msgspec.Struct, tag=True):
+    """Answered with the ids of the HLS sessions that the receiver does not have."""
+
+    durations_s: list[
+        tuple[bytes, int, float]
+    ]  # The session's id, a channel, and the media that the sender has served.
+
+
+Request = (
+    SessionQuery | SessionUsage | RedirectNotice | TunnelRequest | PingRequest | StandbyRequest | SwitchoverRequest
+)
 
 
 class PeerConnection:

@@ -11,18 +11,31 @@ import time
 from collections import deque
 from collections.abc import Callable, Sequence
 from dataclasses import dataclass, field
+from urllib.parse import unquote
 
 from relaytree.node.workers import hls_messages
 from relaytree.node.workers.connection import Connection, Segment, split_segments
-from relaytree.node.workers.hls_messages import LEASE_DURATION_S, HlsCommand, HlsEvent
+from relaytree.node.workers.hls_messages import (
+    LEASE_DURATION_S,
+    NO_POSITION,
+    HlsCommand,
+    HlsEvent,
+    LeaseKey,
+    PlayerPosition,
+    ResourceKey,
+)
 from relaytree.node.workers.messages import READ_WINDOW_BYTES
 
 REQUEST_PREFIXES = (b"GET /v1/hls/", b"HEAD /v1/hls/")
-# The groups are the method, SESSION/CHANNEL, CHANNEL, the resource, and the minor version. Only a playlist has a query.
+# The groups are the method, the session, the channel, the resource, and the minor version. Only a playlist has a query.
 _REQUEST_LINE = re.compile(
-    rb"(GET|HEAD) /v1/hls/([\w-]+/([^/? ]+))/([\d.]+(?:ts|m4s)|[^/ ]+)(?:\?\S*)? HTTP/1\.([01])\r\n"
+    r"(GET|HEAD) /v1/hls/([\w-]+)/([^/? ]+)/([\d.-]+(?:ts|m4s|mp4)|[^/ ]+)(?:\?\S*)? HTTP/1\.([01])\r\n", re.ASCII
 )
+_BODY_HEADER = re.compile(r"\n(?:content-length:(?![ \t]*0+[ \t]*\r)|transfer-encoding:)")
 _END_OF_HEADERS = b"\r\n\r\n"
+# In seconds of media: the least that a response costs its session, and the cost of a message to the relay process.
+_RESPONSE_COST_S, _FETCH_COST_S = 0.002, 0.01
+_MAX_REFUSED_CLIENT_COUNT = 32  # For one message.
 _CACHE_DURATION_S = 0.5  # Low-latency players fetch a part within a round trip of each other.
 _IDLE_TIMEOUT_S = 120.0
 _IDLE_CHECK_INTERVAL_S = 5.0
@@ -34,7 +47,8 @@ class _Response:
     head: bytes
     segments: Sequence[Segment]  # With the head.
     size_bytes: int  # Of the body.
-    cost_s: float
+    duration_s: float = 0.0
+    segment_index: int = 0
 
 
 @dataclass(slots=True, eq=False)
@@ -44,8 +58,9 @@ class _Client:
     connection: Connection
     time_s: float  # Of its latest request.
     input: bytes = b""  # After the open request.
-    lease_key: bytes = b""  # Empty without an open request.
-    resource_key: bytes = b""
+    lease_key: LeaseKey | None = None  # None without an open request.
+    resource: str = ""
+    is_detached: bool = False
     is_head: bool = False
     is_persistent: bool = True
     response: _Response | None = None
@@ -55,6 +70,9 @@ class _Client:
 class _Lease:
     expiry_time_s: float = 0.0
     spent_s: float = 0.0
+    position: PlayerPosition = NO_POSITION  # For all workers, as of the lease.
+    segment_index: int = 0  # Of the latest media from this worker.
+    request: hls_messages.RequestLease | None = None  # Until its answer.
     waiting_clients: list[_Client] = field(default_factory=list)
 
 
@@ -71,10 +89,10 @@ class HlsCache:
         self.clients: dict[int, _Client] = {}  # By connection id.
         self._frame_memory, self._add_event, self._pass_on_input = frame_memory, add_event, pass_on_input
         self._record_work, self._pid = record_work, os.getpid()
-        self._leases: dict[bytes, _Lease] = {}
-        self._responses: dict[bytes, _Response] = {}
-        self._expiries = deque[tuple[float, bytes]]()  # Of `_responses`.
-        self._fetching_clients: dict[bytes, list[_Client]] = {}  # By resource.
+        self._leases: dict[LeaseKey, _Lease] = {}
+        self._responses: dict[ResourceKey, _Response] = {}
+        self._expiries = deque[tuple[float, ResourceKey]]()  # Of `_responses`.
+        self._fetching_clients: dict[ResourceKey, list[_Client]] = {}
         self._ready_clients = deque[_Client]()
         self._is_slice_scheduled = False
         self._idle_check_time_s = 0.0
@@ -83,7 +101,6 @@ class HlsCache:
         """`data` has one of `REQUEST_PREFIXES`, or `connection` is in `clients`."""
         if (client := self.clients.get(connection.id)) is None:
             client = self.clients[connection.id] = _Client(connection, time.monotonic())
-            self._add_event(hls_messages.Detached(connection.id))
         client.input += data
         if not client.lease_key and self._parse_request(client):
             self._ready_clients.append(client)
@@ -95,8 +112,10 @@ class HlsCache:
             return
         if isinstance(command, hls_messages.Resource):
             self._receive_resource(command)
-        elif (lease := self._leases.get(command.key)) is not None:
-            self._receive_lease(lease, command)
+        elif isinstance(command, hls_messages.Lease):
+            self._receive_lease(command)
+        else:
+            self._receive_refusal(command)
         self._schedule_slice()
 
     def remove_expired_entries(self, now_s: float) -> None:
@@ -106,7 +125,7 @@ class HlsCache:
             return
         self._idle_check_time_s, min_time_s = now_s + _IDLE_CHECK_INTERVAL_S, now_s - _IDLE_TIMEOUT_S
         for key, lease in list(self._leases.items()):
-            if lease.expiry_time_s < min_time_s and not lease.waiting_clients:
+            if lease.expiry_time_s < min_time_s and lease.request is None:
                 del self._leases[key]
         for client in [client for client in self.clients.values() if client.time_s < min_time_s]:
             client.connection.abort()
@@ -118,35 +137,52 @@ class HlsCache:
             is_possible = any(prefix.startswith(data[: len(prefix)]) for prefix in REQUEST_PREFIXES)
             if is_possible and len(data) < READ_WINDOW_BYTES:
                 return False
-        elif (match := _REQUEST_LINE.match(data)) is not None:
-            headers = data[match.end() - 2 : end].lower()
-            if b"\ncontent-length:" not in headers and b"\ntransfer-encoding:" not in headers:
-                method, client.lease_key, channel, resource, minor_version = match.groups()
-                client.input, client.resource_key, client.response = data[end:], b"%b/%b" % (channel, resource), None
-                client.is_head = method == b"HEAD"
-                client.is_persistent = minor_version == b"1" and b"\nconnection: close" not in headers
-                return True
+        head = data[:end].decode("latin-1")
+        if (match := _REQUEST_LINE.match(head)) and not _BODY_HEADER.search(head := head.lower()):
+            method, token, channel, client.resource, minor_version = match.groups()
+            client.input, client.lease_key, client.response = data[end:], (token, unquote(channel)), None
+            client.is_head = method == "HEAD"
+            client.is_persistent = minor_version == "1" and "\nconnection: close" not in head
+            return True
         del self.clients[client.connection.id]
         self._pass_on_input(client.connection, data)
         return False
 
-    def _receive_lease(self, lease: _Lease, command: hls_messages.Lease) -> None:
-        clients, lease.waiting_clients = lease.waiting_clients, []
-        if not command.error_response:
-            lease.expiry_time_s = time.monotonic() + LEASE_DURATION_S
-            self._ready_clients += clients
-            return
-        del self._leases[command.key]
-        head = command.error_response[: command.error_response.index(_END_OF_HEADERS) + len(_END_OF_HEADERS)]
-        response = _Response(head, split_segments(command.error_response), 0, 0.0)
+    def _request_lease(self, key: LeaseKey, lease: _Lease, segment_index: int = 0) -> None:
+        client_count = min(len(lease.waiting_clients), _MAX_REFUSED_CLIENT_COUNT)
+        lease.request = hls_messages.RequestLease(key, lease.spent_s, segment_index, client_count)
+        lease.expiry_time_s = lease.spent_s = 0.0
+        self._add_event(lease.request)
+
+    def _receive_lease(self, command: hls_messages.Lease) -> None:
+        lease = self._leases[command.key]
+        lease.expiry_time_s, lease.position = time.monotonic() + command.duration_s, command.position
+        self._ready_clients += lease.waiting_clients
+        lease.waiting_clients, lease.request = [], None
+
+    def _receive_refusal(self, command: hls_messages.LeaseRefusal) -> None:
+        """Only the requests that the relay process has charged are answered. The others ask again."""
+        lease, response = (
+            self._leases[command.key],
+            _Response(command.head, split_segments(command.head + command.body), 0),
+        )
+        assert lease.request is not None
+        clients = lease.waiting_clients[: lease.request.client_count]
+        del lease.waiting_clients[: len(clients)]
+        if lease.waiting_clients:
+            self._request_lease(command.key, lease)
+        else:
+            del self._leases[command.key]
         for client in clients:
+            client.is_persistent &= command.is_persistent
             self._send_response(client, response)
 
     def _receive_resource(self, command: hls_messages.Resource) -> None:
         start_time_s, memory = time.monotonic(), self._frame_memory
         chunks = [item if isinstance(item, bytes) else memory[item[0] : item[0] + item[1]] for item in command.body]
         data = b"".join((command.head, *chunks))
-        response = _Response(command.head, split_segments(data), len(data) - len(command.head), command.cost_s)
+        size_bytes = len(data) - len(command.head)
+        response = _Response(command.head, split_segments(data), size_bytes, command.duration_s, command.segment_index)
         if command.is_cacheable:
             self._responses[command.key] = response
             self._expiries.append((start_time_s + _CACHE_DURATION_S, command.key))
@@ -172,25 +208,39 @@ class HlsCache:
 
     def _advance_request(self, client: _Client, now_s: float) -> int:
         """Answer the open request, or make it wait for what it lacks. Return the size of the body that was sent."""
-        client.time_s = now_s
-        if (lease := self._leases.get(client.lease_key)) is None:
-            lease = self._leases[client.lease_key] = _Lease()
+        client.time_s, key = now_s, client.lease_key
+        assert key is not None
+        if (lease := self._leases.get(key)) is None:
+            lease = self._leases[key] = _Lease()
         if lease.expiry_time_s <= now_s or lease.spent_s >= LEASE_DURATION_S:
-            if not lease.waiting_clients:
-                self._add_event(hls_messages.RequestLease(client.lease_key, lease.spent_s))
-                lease.expiry_time_s = lease.spent_s = 0.0
             lease.waiting_clients.append(client)
+            if lease.request is None:
+                self._request_lease(key, lease)
             return 0
-        if (response := client.response or self._responses.get(client.resource_key)) is None:
-            if (clients := self._fetching_clients.get(client.resource_key)) is None:
-                clients = self._fetching_clients[client.resource_key] = []
-                self._add_event(hls_messages.Fetch(client.resource_key))
-            clients.append(client)
+        if not client.is_detached:
+            client.is_detached = True
+            self._add_event(hls_messages.Detached(client.connection.id))
+        if (response := client.response or self._find_response(client, key, lease)) is None:
             return 0
-        lease.spent_s += response.cost_s
-        size_bytes = 0 if client.is_head else response.size_bytes
+        lease.spent_s += max(response.duration_s, _RESPONSE_COST_S)
+        if response.segment_index not in (0, lease.segment_index):  # The next playlist may come from another worker.
+            lease.segment_index = response.segment_index
+            self._request_lease(key, lease, response.segment_index)
         self._send_response(client, response)
-        return size_bytes
+        return response.size_bytes
+
+    def _find_response(self, client: _Client, lease_key: LeaseKey, lease: _Lease) -> _Response | None:
+        """Return the cached response, or make `client` wait for it."""
+        resource, (session_token, channel_name) = client.resource, lease_key
+        is_reload = ".m3u8" in resource and "_HLS_msn=" not in resource
+        key = channel_name, resource, client.is_head, lease.position if is_reload else NO_POSITION
+        if (response := self._responses.get(key)) is None:
+            if (clients := self._fetching_clients.get(key)) is None:
+                clients = self._fetching_clients[key] = []
+                lease.spent_s += _FETCH_COST_S
+                self._add_event(hls_messages.Fetch(key, session_token))
+            clients.append(client)
+        return response
 
     def _send_response(self, client: _Client, response: _Response) -> None:
         connection, client.response = client.connection, None
@@ -198,7 +248,7 @@ class HlsCache:
         if not client.is_persistent:
             connection.close()
         elif connection.id in self.clients:  # Otherwise it has closed.
-            client.lease_key = b""
+            client.lease_key = None
             if client.input and self._parse_request(client):
                 self._ready_clients.append(client)
             else:

@@ -5,42 +5,63 @@ import msgspec
 # A session may fetch this much media, and for this long, until its worker asks for the next lease.
 LEASE_DURATION_S = 2.0
 
+LeaseKey = tuple[str, str]  # The session's token, and the channel's name without percent-encoding.
+# The index of the segment that a session has fetched last, and whether it may still be reading the one before it.
+PlayerPosition = tuple[int, bool]
+NO_POSITION: PlayerPosition = (0, False)
+# The channel's name, the resource with the query of a playlist, whether the method is HEAD, and the position of the
+# player for a playlist that does not block.
+ResourceKey = tuple[str, str, bool, PlayerPosition]
+
 
 class _HlsMessage(msgspec.Struct, tag=True, array_like=True, gc=False):
     pass
 
 
 class Detached(_HlsMessage):
-    """The worker answers the connection's requests, until it passes on one that is not for HLS."""
+    """The connection has a valid session. The worker answers its requests, until one is not for HLS."""
 
     connection_id: int
 
 
 class RequestLease(_HlsMessage):
-    key: bytes  # SESSION/CHANNEL, as in the path.
-    spent_s: float  # The media that was served under the previous lease.
+    key: LeaseKey
+    spent_s: float  # What was served under the previous lease, in seconds of media.
+    segment_index: int  # Of the media, if it was the first of that segment. Otherwise 0.
+    client_count: int  # The requests that a refusal would answer.
 
 
 class Fetch(_HlsMessage):
-    key: bytes  # CHANNEL/RESOURCE, with the query of a playlist. Only a request with a lease causes it.
+    key: ResourceKey
+    session_token: str  # Of the first request for it, which has a lease.
 
 
 class Lease(_HlsMessage):
     pid: int
-    key: bytes
-    error_response: bytes = b""  # Set if the lease is refused.
+    key: LeaseKey
+    duration_s: float
+    position: PlayerPosition
+
+
+class LeaseRefusal(_HlsMessage):
+    pid: int
+    key: LeaseKey
+    head: bytes
+    body: bytes
+    is_persistent: bool  # Otherwise the connections close.
 
 
 class Resource(_HlsMessage):
     """The answer to a `Fetch`."""
 
     pid: int
-    key: bytes
+    key: ResourceKey
     head: bytes
     body: list[bytes | tuple[int, int]]  # Bytes, or their offset and size in the `FrameStore`.
-    cost_s: float  # Charged to the lease of each request.
-    is_cacheable: bool
+    is_cacheable: bool = False
+    duration_s: float = 0.0  # Of the media in `body`.
+    segment_index: int = 0  # Of that media.
 
 
-HlsCommand = Lease | Resource
+HlsCommand = Lease | LeaseRefusal | Resource
 HlsEvent = Detached | RequestLease | Fetch

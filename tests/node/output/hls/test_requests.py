@@ -3,16 +3,21 @@
 import asyncio
 import contextlib
 import itertools
+import os
 import shutil
 import time
 from dataclasses import dataclass
+from types import SimpleNamespace
 from urllib.parse import urljoin
 
 import aiohttp
 import pytest
 from yarl import URL
 
-from relaytree.node.workers import pool
+from relaytree.node.output.hls import budgets, channel_list
+from relaytree.node.workers import hls_messages, pool
+from relaytree.node.workers.hls_cache import HlsCache
+from relaytree.runtime.config import hash_token
 from relaytree.runtime.https_certificate import ServerCertificate
 from relaytree.runtime.tls import create_http_client_context
 from tests.support.fake_data_plane import FakeDataPlane, ServedNode, serve_fake_node
@@ -165,3 +170,96 @@ async def test_blocking_reload_ends_after_three_target_durations(payloads):
         status, _ = await edge.fetch("media.m3u8?_HLS_msn={}&_HLS_part={}".format(*hint.split(".")))
         assert status == 503 and time.monotonic() - start_time_s >= 6
         assert await edge.fetch_hint() == hint
+
+
+async def fetch_segment_name(edge) -> str:
+    return check_playlist((await edge.fetch("media.m3u8"))[1].decode()).segments[0].uri
+
+
+async def test_rate_limit_covers_every_spelling_of_a_path(payloads):
+    async with serve_edge(payloads) as edge:
+        name, statuses, start_time_s = await fetch_segment_name(edge), [], time.monotonic()
+        assert (await edge.fetch(f"0{name}"))[0] == 404
+        for number in range(100):
+            letters = (f"%{ord(char):X}" if number >> index & 1 else char for index, char in enumerate("channel-1"))
+            statuses.append((await edge.fetch(f"../{''.join(letters)}/{name}"))[0])
+        assert 28 <= 2 * statuses.count(200) <= 34 + 1.5 * (time.monotonic() - start_time_s) and 429 in statuses
+
+
+async def test_head_requests_and_empty_bodies_cost_no_session(payloads):
+    async with serve_edge(payloads) as edge:
+        url = urljoin(edge.url, await fetch_segment_name(edge))
+        async with edge.http.get(url, headers={"Content-Length": "0"}) as response:
+            assert response.status == 200 and (size_bytes := len(await response.read()))
+        for _ in range(50):
+            async with edge.http.head(url) as response:
+                assert (response.status, response.content_length) == (200, size_bytes)
+
+
+async def test_requests_that_miss_the_cache_are_charged_before_their_answer():
+    events = []
+    cache = HlsCache(memoryview(b""), events.append, None, lambda *_: None)
+    for number in range(500):
+        request = f"GET /v1/hls/token/channel-1/media.m3u8?number={number} HTTP/1.1\r\n\r\n"
+        cache.receive_input(SimpleNamespace(id=number), request.encode())
+    cache.apply_command(hls_messages.Lease(os.getpid(), events.pop().key, 60, hls_messages.NO_POSITION))
+    await wait_until(lambda: events and isinstance(events[-1], hls_messages.RequestLease))
+    assert sum(isinstance(event, hls_messages.Fetch) for event in events) <= 201
+
+
+@pytest.mark.parametrize("is_shared_key", [False, True])
+async def test_requests_without_a_valid_session_are_paced(payloads, is_shared_key):
+    async def repeat_requests(token):
+        reader, writer = await asyncio.open_connection("127.0.0.1", edge.node.port)
+        with contextlib.closing(writer):
+            writer.write(f"GET /v1/hls/{token}/channel-1/media.m3u8 HTTP/1.1\r\n\r\n".encode() * 100)
+            return [(await reader.readuntil(b"}"))[9:12] for _ in range(100)]
+
+    async with serve_edge(payloads) as edge:
+        start_time_s = time.monotonic()
+        results = await asyncio.gather(*(repeat_requests(0 if is_shared_key else number) for number in range(30)))
+        assert set(itertools.chain(*results)) == {b"403"}
+        assert 3000 / (time.monotonic() - start_time_s) < 3000
+        assert await edge.fetch_hint()
+
+
+async def test_requests_of_sessions_wait_for_cpu_time(payloads, monkeypatch):
+    monkeypatch.setattr(budgets, "_MESSAGE_DURATION_S", 0.02)
+    async with serve_edge(payloads) as edge:
+        start_time_s = time.monotonic()
+        answers = await asyncio.gather(*(edge.fetch(f"media.m3u8?number={number}") for number in range(30)))
+        assert {status for status, _ in answers} == {200} and time.monotonic() - start_time_s > 0.8
+
+
+async def test_incomplete_request_has_the_timeout_of_a_first_request(payloads, monkeypatch):
+    async with serve_edge(payloads) as edge:
+        monkeypatch.setattr(pool, "FIRST_REQUEST_TIMEOUT_S", 0.2)
+        reader, writer = await asyncio.open_connection("127.0.0.1", edge.node.port)
+        with contextlib.closing(writer):
+            writer.write(b"GET /v1/hls/a")
+            assert await asyncio.wait_for(reader.read(), 10) == b""
+
+
+async def test_revocation_ends_a_session_and_the_end_of_an_overlap_does_not(payloads):
+    async with serve_edge(payloads) as edge:
+        data_plane = edge.node.data_plane
+        data_plane.rotate_credential("view", hash_token("second"), 0.01)
+        data_plane.rotate_credential("publish", hash_token("other"), 0)
+        await asyncio.sleep(2.1)
+        assert await edge.fetch_hint() and data_plane.viewer_count == 1
+        data_plane.rotate_credential("view", hash_token("third"), 0)
+        assert data_plane.viewer_count == 0
+        await asyncio.sleep(2.1)
+        status, body = await edge.fetch("media.m3u8")
+        assert status == 403 and b"revoked" in body
+
+
+async def test_channel_list_is_rendered_once_and_has_the_token_of_each_request(monkeypatch):
+    names = []
+    monkeypatch.setattr(channel_list, "quote_name", lambda name: names.append(name) or name)
+    async with serve_fake_node(FakeDataPlane("edge-1")) as node, aiohttp.ClientSession() as http:
+        node.data_plane.rotate_credential("view", hash_token("second"), 60)
+        for token in "view-token", "second", "view-token":
+            lines = (await fetch(http, f"{node.url}/v1/channels.m3u?token={token}"))[1].decode().splitlines(True)
+            assert lines[:2] == ["#EXTM3U\n", f"#EXTINF:-1,{names[0]}\n"]
+            assert lines[2::2] == [f"{node.url}/v1/watch/{name}/index.m3u8?token={token}\n" for name in names]

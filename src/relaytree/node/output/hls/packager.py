@@ -24,7 +24,8 @@ from relaytree.runtime.http import HttpError, parse_integer
 
 WHOLE_SEGMENT = 1 << 32  # A part index above every real one.
 _MAX_SEGMENT_LEAD = 2  # A blocking reload may ask for this many segments beyond the last one.
-_MEDIA_NAME = re.compile(r"(\d{1,12})(?:\.(\d{1,4}))?\.(ts|m4s)", re.ASCII)
+# Without leading zeros, so that no other spelling bypasses a worker's cache.
+_MEDIA_NAME = re.compile(r"(0|[1-9]\d{0,11})(?:\.(0|[1-9]\d{0,3}))?\.(ts|m4s)", re.ASCII)
 _INITIALIZATION_NAME = re.compile(r"\d{1,12}-\d{1,10}\.mp4", re.ASCII)
 _PLAYLIST_FORMATS = {
     playlist_format.name: playlist_format

@@ -1,7 +1,7 @@
 """The text of playlists (RFC 8216, and its second edition for low latency). No media playlist depends on a session."""
 
 import functools
-from collections.abc import Iterable, Sequence
+from collections.abc import Sequence
 from datetime import UTC, datetime, timedelta
 from typing import NamedTuple
 from urllib.parse import quote
@@ -148,9 +148,3 @@ def render_multivariant_playlist(
             attributes += f",RESOLUTION={rendition.width}x{rendition.height}" * bool(rendition.width)
             lines.append(f"#EXT-X-STREAM-INF:{attributes}\n{base_url}/{quote_name(name)}/{playlist_name}\n")
     return "".join(lines).encode()
-
-
-def render_channel_list(entries: Iterable[tuple[str, str]]) -> bytes:
-    """Return the extended M3U list of (name, URL) pairs."""
-    lines = (f"#EXTINF:-1,{' '.join(name.splitlines())}\n{url}\n" for name, url in entries)
-    return ("#EXTM3U\n" + "".join(lines)).encode()

@@ -5,11 +5,9 @@ import time
 from collections.abc import Callable
 from dataclasses import replace
 from functools import partial
-from urllib.parse import unquote
 
 import msgspec
-from aiohttp import hdrs, web
-from yarl import URL
+from aiohttp import hdrs
 
 from relaytree.model.errors import InputError
 from relaytree.model.node_plan import BACKUP_TREE, NO_NODE, StaleIndexes
@@ -18,9 +16,11 @@ from relaytree.model.token_bucket import TokenBucket
 from relaytree.node.control.peers import PeerService
 from relaytree.node.interface import DataPlane
 from relaytree.node.output.hls import playlists, resumption
+from relaytree.node.output.hls.budgets import HlsBudgets
+from relaytree.node.output.hls.channel_list import ChannelList
 from relaytree.node.output.hls.packager import Content, MediaRequest, PlaylistRequest, Request, parse_request
 from relaytree.node.output.hls.session_tokens import SessionClaims, SessionSigner, create_claims
-from relaytree.node.output.hls.sessions import MAX_FETCH_SPEED, Hold, Session, SessionTable
+from relaytree.node.output.hls.sessions import CHECK_INTERVAL_S, MAX_FETCH_SPEED, Hold, Session, SessionTable
 from relaytree.node.output.hls.streams import HlsStream
 from relaytree.node.output.stream_protocol import StreamProtocol, StreamRequest, format_response_head
 from relaytree.node.output.subscriptions import SubscriptionService
@@ -31,10 +31,10 @@ from relaytree.node.workers import hls_messages
 from relaytree.node.workers.handle import WorkerHandle
 from relaytree.node.workers.load import WorkerLoad
 from relaytree.runtime.authorization import Permission
-from relaytree.runtime.http import PERMISSION_KEY, HttpError, HttpServer, read_token
+from relaytree.runtime.http import HttpError, HttpServer
+from relaytree.runtime.tasks import start_task
 
 _CHECK_INTERVAL_S = RETRY_GRACE_S / 2
-_SESSION_CHECK_INTERVAL_S = 1.0
 _PLAYLIST_HEADERS = {"Content-Type": playlists.CONTENT_TYPE, "Cache-Control": "no-store"}
 # A shared cache would serve a session's URIs to viewers that no edge has admitted.
 _MPEGTS_HEADERS = {"Content-Type": "video/mp2t", "Cache-Control": "private, max-age=60"}
@@ -42,7 +42,8 @@ _FMP4_HEADERS = _MPEGTS_HEADERS | {"Content-Type": "video/mp4"}
 _CONTAINERS = ("mpegts", "fmp4")
 # ffmpeg and Chromium's player send this header. They never fail over, and would take a second edge for a rendition.
 _OPEN_RANGE = "bytes=0-"
-_RESPONSE_COST_S = 0.002  # The least that a response is charged, in seconds of media.
+# ffmpeg requests a segment when it begins to read the previous one, which lasts the target duration and up to this.
+_MAX_SEGMENT_EXCESS_S = 0.5
 _MAX_INLINE_BYTES = 8 << 10  # A larger chunk reaches a worker process through shared memory.
 _MAX_STORED_BYTES = 4 << 20
 _TRANSFERS_PER_S, _TRANSFER_BURST_COUNT = 500, 10_000  # Each opens a connection to another edge.
@@ -55,14 +56,17 @@ class HlsService:
         self._data_plane, self._subscriptions, self._server = data_plane, subscriptions, server
         self._signer, self._table = SessionSigner(peers.link_secret), SessionTable(data_plane.plan, peers)
         self.sessions = self._table.sessions
+        self.get_channel_list = ChannelList(data_plane).get_response
+        self._budgets = HlsBudgets(server)
         self._streams: dict[int, HlsStream] = {}
         self._programs: dict[str, list[int]] | None = None  # The channels of each.
         self._timer: asyncio.TimerHandle | None = None
         self._session_check_time_s = 0.0
-        self._transfer_tasks: set[asyncio.Task[None]] = set()
+        self._is_closed = False
         self._transfer_budget = TokenBucket(time.monotonic(), _TRANSFER_BURST_COUNT)
         self._transfer_budget.rate = _TRANSFERS_PER_S
         data_plane.plan.directory_callbacks.append(self._discard_programs)
+        data_plane.plan.credential_callbacks.append(partial(self._table.release_revoked_sessions, server.is_revoked))
         data_plane.plan.stale_index_callbacks.append(self._discard_channels)
 
     def resolve_renditions(self, name: str) -> list[int]:
@@ -87,40 +91,21 @@ class HlsService:
                     raise
         return await self._admit_session(request, names[-1], permission, protocol)
 
-    async def get_channel_list(self, request: web.Request) -> web.Response:
-        if (refusal := get_unready_reason(self._data_plane)) is not None:
-            raise HttpError(503, refusal.reason, refusal.message)
-        plan, permitted_name = self._data_plane.plan, request[PERMISSION_KEY].channel
-        channels = [channel for channel in plan.directory.channels if not channel.is_removed]
-        names = dict.fromkeys(channel.program or channel.name for channel in channels)
-        if permitted_name is not None:
-            is_known = permitted_name in names or permitted_name in plan.channel_indexes
-            names = dict.fromkeys([permitted_name] if is_known else [])
-        base_url = plan.directory.nodes[plan.index].http_url or f"{request.scheme}://{request.host}"
-        query = URL().with_query(token=read_token(request.headers.get(hdrs.AUTHORIZATION, ""), request.rel_url))
-        entries = ((name, f"{base_url}/v1/watch/{playlists.quote_name(name)}/index.m3u8{query}") for name in names)
-        headers = {"Content-Type": "audio/x-mpegurl; charset=utf-8", "Cache-Control": "no-store"}
-        return web.Response(body=playlists.render_channel_list(entries), headers=headers)
-
     def handle_event(self, worker: WorkerHandle, event: hls_messages.RequestLease | hls_messages.Fetch) -> None:
-        first_name, _, second_name = event.key.decode("latin-1").partition("/")
-        if isinstance(event, hls_messages.RequestLease):
-            self._request_lease(worker, event, first_name, unquote(second_name))
+        if isinstance(event, hls_messages.Fetch):
+            self._budgets.run_session_work(event.session_token, partial(self._fetch_resource, worker, event.key))
             return
         try:
-            request, channel = parse_request(second_name), resolve_channel(self._data_plane, unquote(first_name))
-            if channel not in self._streams:
-                raise HttpError(503, "unreachable", f"{self._data_plane.plan.name} has released the channel")
-        except (HttpError, InputError) as error:
-            self._send_resource(worker, event.key, None, error)
+            claims, scope = self._verify_token(*event.key)
+        except HttpError as error:
+            start_task(self._refuse_lease(worker, event, error))
         else:
-            self._streams[channel].add_request(request, partial(self._send_resource, worker, event.key, request))
+            self._budgets.run_session_work(event.key[0], partial(self._request_lease, worker, event, claims, scope))
 
     def close(self) -> None:
+        self._is_closed = True
         if self._timer is not None:
             self._timer.cancel()
-        for task in self._transfer_tasks:
-            task.cancel()
 
     async def _admit_session(
         self, request: StreamRequest, channel_name: str, permission: Permission, protocol: StreamProtocol
@@ -128,7 +113,7 @@ class HlsService:
         """Steer and admit the request like one for a stream. Its stream then continues as that of the session."""
         channel, scope = resolve_channel(self._data_plane, channel_name), request.channel_name
         second_edge = NO_NODE if _is_local(request) else self._select_second_edge(channel)
-        claims = create_claims(self._data_plane.plan.index, second_edge, time.time())
+        claims = create_claims(self._data_plane.plan.index, second_edge, time.time(), permission.credential_id)
         session = Session(claims, scope, request.collection == "watch", time.monotonic())
         is_warm = channel in self._streams and self._streams[channel].packager.is_startable
         channel_request = replace(request, channel_name=channel_name, starts_at_keyframe=not is_warm)
@@ -143,6 +128,8 @@ class HlsService:
                 return location
             stream = self._streams[channel]
             await stream.wait_until_startable(uses_parts=_is_script(request))
+            if self._server.is_revoked(claims.credential_id):
+                raise HttpError(401, "unauthorized", "the token has been revoked")
             body = self._render_playlist(request, claims, channel, stream)
             if not request.is_head and channel in session.holds:
                 session.lease_time_s = session.holds[channel].lease_time_s = time.monotonic()
@@ -167,8 +154,10 @@ class HlsService:
                 for rendition in renditions
             ]
         path = f"hls/{self._signer.sign_token(claims, request.channel_name)}"
-        # Some players resolve a relative URI against the URL that they requested before a redirect.
-        edges = [claims.first_edge] * ("via" in request.url.query) + [claims.second_edge]
+        # A steered request may have reached this edge by the name of its metro, which leads the next connection to
+        # another one. And some players resolve a relative URI against the URL that they requested before a redirect.
+        is_metro_name = request.collection == "watch" and len(self._data_plane.plan.site_edges) > 1
+        edges = [claims.first_edge] * (is_metro_name or "via" in request.url.query) + [claims.second_edge]
         urls = [directory.nodes[edge].http_url if edge < len(directory.nodes) else None for edge in edges]
         base_urls = [f"../../{path}"] * (len(edges) == 1 or not urls[0]) + [f"{url}/v1/{path}" for url in urls if url]
         named_renditions = [(directory.channels[rendition.channel].name, rendition) for rendition in renditions]
@@ -188,21 +177,30 @@ class HlsService:
         edges = *planned_edges, *order_overflow_edges(channel, plan.site_edges, planned_edges, standbys, True)
         return next((edge for edge in edges if edge != plan.index and plan.directory.nodes[edge].http_url), NO_NODE)
 
-    def _request_lease(self, worker: WorkerHandle, event: hls_messages.RequestLease, token: str, name: str) -> None:
+    def _fetch_resource(self, worker: WorkerHandle, key: hls_messages.ResourceKey) -> None:
+        name, resource, _, _ = key
         try:
-            claims, scope = self._verify_token(token, name)
+            request, channel = parse_request(resource), resolve_channel(self._data_plane, name)
+            if channel not in self._streams:
+                raise HttpError(503, "unreachable", f"{self._data_plane.plan.name} has released the channel")
+        except (HttpError, InputError) as error:
+            self._send_resource(worker, key, None, error)
+        else:
+            self._streams[channel].add_request(request, partial(self._send_resource, worker, key, request))
+
+    def _request_lease(
+        self, worker: WorkerHandle, event: hls_messages.RequestLease, claims: SessionClaims, scope: str
+    ) -> None:
+        try:
             if (session := self.sessions.get(claims.session_id)) is not None:
-                self._renew_lease(worker, event, session, name)
-                return
-            if self._transfer_budget.refill_tokens(time.monotonic()) < 1:
+                self._renew_lease(worker, event, session)
+            elif self._transfer_budget.refill_tokens(time.monotonic()) >= 1:
+                self._transfer_budget.tokens -= 1
+                start_task(self._transfer_session(worker, event, claims, scope))
+            else:
                 raise HttpError(429, "rate_limit", f"over {_TRANSFERS_PER_S} requests per second have no open session")
         except HttpError as error:
-            self._refuse_lease(worker, event, error)
-            return
-        self._transfer_budget.tokens -= 1
-        task = asyncio.create_task(self._transfer_session(worker, event, claims, scope, name))
-        self._transfer_tasks.add(task)
-        task.add_done_callback(self._transfer_tasks.remove)
+            start_task(self._refuse_lease(worker, event, error))
 
     def _verify_token(self, token: str, name: str) -> tuple[SessionClaims, str]:
         plan = self._data_plane.plan
@@ -211,35 +209,51 @@ class HlsService:
         program = plan.directory.channels[plan.channel_indexes[name]].program if name in plan.channel_indexes else None
         for scope in filter(None, (program, name)):
             if (claims := self._signer.verify_token(token, scope)) is not None:
+                self._check_revocation(claims)
                 return claims, scope
         raise HttpError(403, "forbidden", f"the session in the path is not signed for channel {name[:200]!r}")
 
+    def _check_revocation(self, claims: SessionClaims) -> None:
+        if self._server.is_revoked(claims.credential_id):
+            raise HttpError(403, "session_expired", "the token that opened the session has been revoked")
+
     async def _transfer_session(
-        self, worker: WorkerHandle, event: hls_messages.RequestLease, claims: SessionClaims, scope: str, name: str
+        self, worker: WorkerHandle, event: hls_messages.RequestLease, claims: SessionClaims, scope: str
     ) -> None:
         try:
-            if (session := await self._table.transfer_session(claims, scope)) is None:
+            session = await self._table.transfer_session(claims, scope)
+            if self._is_closed:
+                raise HttpError(503, "shutdown", f"{self._data_plane.plan.name} is stopping")
+            if session is None:
                 raise HttpError(403, "session_expired", "the session has ended; request index.m3u8 again")
             self._schedule_check()
-            self._renew_lease(worker, event, session, name)
+            self._check_revocation(claims)
+            self._renew_lease(worker, event, session)
         except HttpError as error:
-            self._refuse_lease(worker, event, error)
+            await self._refuse_lease(worker, event, error)
 
-    def _renew_lease(self, worker: WorkerHandle, event: hls_messages.RequestLease, session: Session, name: str) -> None:
-        channel, now_s = resolve_channel(self._data_plane, name), time.monotonic()
+    def _renew_lease(self, worker: WorkerHandle, event: hls_messages.RequestLease, session: Session) -> None:
+        channel, now_s = resolve_channel(self._data_plane, event.key[1]), time.monotonic()
         session.lease_time_s = now_s
         if channel in session.holds and session.holds[channel].is_closed:
             session.release_channel(channel)
         if channel not in session.holds:
             self._switch_rendition(session, channel, worker.load)
-        session.holds[channel].lease_time_s = now_s
-        if not session.charge_media(channel, event.spent_s, now_s):
+        hold = session.holds[channel]
+        hold.lease_time_s = now_s
+        if event.segment_index not in (0, hold.segment_index):
+            hold.segment_index = event.segment_index
+            hold.prefetch_end_s = now_s + (hold.stream.packager.target_duration_s or 0) + _MAX_SEGMENT_EXCESS_S
+        if not session.charge_local_media(channel, event.spent_s, now_s):
             message = f"a session is one viewer, and fetches at most {MAX_FETCH_SPEED:g} s of media per second"
             raise HttpError(429, "rate_limit", message)
-        worker.queue.add_command(hls_messages.Lease(worker.pid, event.key))
+        duration_s = hls_messages.LEASE_DURATION_S
+        worker.queue.add_command(hls_messages.Lease(worker.pid, event.key, duration_s, hold.get_position(now_s)))
 
-    def _refuse_lease(self, worker: WorkerHandle, event: hls_messages.RequestLease, error: HttpError) -> None:
-        worker.queue.add_command(hls_messages.Lease(worker.pid, event.key, b"".join(self._encode_error(error))))
+    async def _refuse_lease(self, worker: WorkerHandle, event: hls_messages.RequestLease, error: HttpError) -> None:
+        error, is_persistent = await self._budgets.pace_refusal(error, event.client_count)
+        head, body = self._encode_error(error, is_persistent)
+        worker.queue.add_command(hls_messages.LeaseRefusal(worker.pid, event.key, head, body, is_persistent))
 
     def _switch_rendition(self, session: Session, channel: int, worker_load: WorkerLoad) -> None:
         """On a full edge, a session can still replace a rendition by one with a lower rate."""
@@ -262,6 +276,7 @@ class HlsService:
             feed, list_others = self._subscriptions.get_feed(channel), partial(self._list_other_renditions, channel)
             stream = self._streams[channel] = HlsStream(self._data_plane, channel, feed, list_others)
         hold.release, session.holds[channel] = partial(self._release_hold, channel, stream, release_capacity), hold
+        hold.stream = stream
         stream.add_sessions(1)
         self._schedule_check()
 
@@ -272,11 +287,11 @@ class HlsService:
             del self._streams[channel]
 
     def _send_resource(
-        self, worker: WorkerHandle, key: bytes, request: Request | None, content: Content | Exception
+        self, worker: WorkerHandle, key: hls_messages.ResourceKey, request: Request | None, content: Content | Exception
     ) -> None:
         if isinstance(content, Exception):
             head, body = self._encode_error(content)
-            worker.queue.add_command(hls_messages.Resource(worker.pid, key, head, [body], _RESPONSE_COST_S, False))
+            worker.queue.add_command(hls_messages.Resource(worker.pid, key, head, [body]))
             return
         chunks, nodes = content.chunks, self._data_plane.plan.directory.nodes
         if isinstance(request, PlaylistRequest):
@@ -287,20 +302,23 @@ class HlsService:
             headers = _MPEGTS_HEADERS if isinstance(request, MediaRequest) and not request.is_fmp4 else _FMP4_HEADERS
         head = format_response_head(200, headers | {"Content-Length": str(sum(map(len, chunks)))})
         items: list[bytes | tuple[int, int]] = []
-        for chunk in chunks:
+        is_head = key[2]
+        for chunk in () if is_head else chunks:
             if (store := worker.queue.store) is None or len(chunk) <= _MAX_INLINE_BYTES:
                 items.append(chunk)
                 continue
             for offset in range(0, len(chunk), _MAX_STORED_BYTES):
                 view = memoryview(chunk)[offset : offset + _MAX_STORED_BYTES]
                 items.append((store.store_data(view), len(view)))
-        cost_s, is_cacheable = max(content.duration_s, _RESPONSE_COST_S), not isinstance(request, PlaylistRequest)
-        worker.queue.add_command(hls_messages.Resource(worker.pid, key, head, items, cost_s, is_cacheable))
+        resource = hls_messages.Resource(worker.pid, key, head, items, not isinstance(request, PlaylistRequest))
+        if isinstance(request, MediaRequest) and not is_head:
+            resource.duration_s, resource.segment_index = content.duration_s, request.segment_index
+        worker.queue.add_command(resource)
 
-    def _encode_error(self, error: Exception) -> tuple[bytes, bytes]:
+    def _encode_error(self, error: Exception, is_persistent: bool = True) -> tuple[bytes, bytes]:
         status, headers, body = self._server.encode_error(error)
         headers |= {"Cache-Control": "no-store", "Content-Length": str(len(body))}
-        return format_response_head(status, headers), body
+        return format_response_head(status, headers, is_persistent), body
 
     def _schedule_check(self) -> None:
         if self._timer is None and (self._streams or self.sessions):
@@ -309,8 +327,9 @@ class HlsService:
     def _check_deadlines(self) -> None:
         now_s, self._timer = time.monotonic(), None
         if now_s >= self._session_check_time_s:
-            self._session_check_time_s = now_s + _SESSION_CHECK_INTERVAL_S
+            self._session_check_time_s = now_s + CHECK_INTERVAL_S
             self._table.release_idle_sessions(now_s)
+            self._table.report_usage()
         if get_unready_reason(self._data_plane) is None:
             for stream in self._streams.values():
                 stream.check_deadlines(now_s)

@@ -6,8 +6,10 @@ import secrets
 import struct
 from typing import NamedTuple
 
-_FIELDS = struct.Struct("!10sHHI")
-_SIGNATURE_SIZE_BYTES = 15  # With the fields, a multiple of 3, so that a token has only one spelling.
+from relaytree.model.credentials import CREDENTIAL_ID_SIZE
+
+_FIELDS = struct.Struct(f"!10sHHI{CREDENTIAL_ID_SIZE}s")
+_SIGNATURE_SIZE_BYTES = 16  # With the fields, a multiple of 3, so that a token has only one spelling.
 _TOKEN_LENGTH = (_FIELDS.size + _SIGNATURE_SIZE_BYTES) * 4 // 3
 
 
@@ -16,10 +18,11 @@ class SessionClaims(NamedTuple):
     first_edge: int  # It has admitted the session.
     second_edge: int  # `NO_NODE` if the playlist lists none.
     start_time_s: int  # Unix time.
+    credential_id: bytes  # Of the token that has opened the session.
 
 
-def create_claims(first_edge: int, second_edge: int, time_s: float) -> SessionClaims:
-    return SessionClaims(secrets.token_bytes(10), first_edge, second_edge, int(time_s))
+def create_claims(first_edge: int, second_edge: int, time_s: float, credential_id: bytes) -> SessionClaims:
+    return SessionClaims(secrets.token_bytes(10), first_edge, second_edge, int(time_s), credential_id)
 
 
 class SessionSigner:
