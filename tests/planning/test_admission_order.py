@@ -1,8 +1,11 @@
 """Admitted pairs precede waiting ones, unservable demand takes nothing, and preemption ends the fewest viewers."""
 
+import numpy as np
 import pytest
 from msgspec.structs import replace
 
+from relaytree.controller.admin.live_demand import remove_unplanned_requests
+from relaytree.controller.report_table import DemandRows
 from relaytree.model.directives import AudienceEvent, Directives
 from relaytree.model.node_plan import NO_NODE
 from relaytree.model.reports import NodeReport
@@ -130,6 +133,35 @@ def test_open_streams_keep_their_capacity_without_a_publisher():
     driver = create_full_trunk()
     report_publishers(driver, ORIGIN, [2, 3])
     assert list_refused_pairs(driver.run_for(40)) == WAITING_PAIRS
+
+
+@pytest.mark.parametrize("has_new_leader", [False, True])
+def test_off_air_pairs_yield_once_their_edge_reports_no_open_stream(has_new_leader):
+    driver = create_full_trunk()
+    if has_new_leader:
+        driver.engine = PlanningEngine(driver.plan)
+        driver.set_viewers(driver.pairs, 1)
+    report_publishers(driver, ORIGIN, [2, 3])
+    driver.engine.handle_report(NodeReport(FAR, 1, driver.plan.epoch, streamless_channels=(0,)))
+    assert {channel for channel, _ in driver.settle().served_pairs} in ({1, 2}, {1, 3})
+
+
+def test_idle_edge_of_an_event_takes_no_held_capacity():
+    driver = create_driver({(ORIGIN, NEAR): TWO_CHANNELS_MBPS, (NEAR, FAR): LARGE_MBPS}, {}, {}, {})
+    request_pairs(driver, STREAMS)
+    driver.engine.set_directives(Directives(events=(AudienceEvent("final", 2, (NEAR,), 1000, 0.0, 1e6),)))
+    driver.settle()
+    driver.engine.set_lost(frozenset(), frozenset({(NEAR, FAR)}))
+    driver.run_for(1)
+    driver.engine.set_lost(frozenset(), frozenset())
+    assert driver.settle().served_pairs == STREAMS
+
+
+def test_estimate_omits_the_requests_that_no_epoch_has_answered():
+    plan = create_full_trunk().plan
+    demand = DemandRows(np.array([0, 2, 0]), np.array([FAR, FAR, NEAR]), np.array([1, 2, 3]))
+    reports = {edge: NodeReport(edge, 1, 1, blocked_channels=[channel]) for channel, edge in [(2, FAR), (0, NEAR)]}
+    assert remove_unplanned_requests(demand, plan, reports).viewer_counts.tolist() == [1, 2]
 
 
 def test_trees_of_a_lost_origin_yield_after_their_streams_have_ended():

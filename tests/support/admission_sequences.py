@@ -28,7 +28,7 @@ STALL_TIMEOUT_S, STEP_S, CHANNEL_MBPS = 1.7, 0.1, 1.15
 
 
 def create_network(generator):
-    """A tree of metros below the origins, whose trunks carry a few channels each."""
+    """Metros below the origins, whose trunks carry a few channels each."""
     metro_count, channel_count = generator.randint(2, 4), generator.randint(6, 12)
     sites = [Site(f"site-{index}", 0.5, 0.01) for index in range(2 + metro_count)]
     nodes = [Node(f"origin-{index}", index, "origin", LARGE_MBPS) for index in ORIGINS]
@@ -38,6 +38,9 @@ def create_network(generator):
         if site > 2:
             capacity_mbps = (generator.randint(2, 5) + 0.4) * CHANNEL_MBPS
             trunks.append(create_trunk(generator.randrange(2, site), site, capacity_mbps=capacity_mbps))
+    if metro_count > 2 and generator.random() < 0.4:  # A second path to the last metro.
+        sources = set(range(2, len(sites) - 1)) - {trunks[-1].source_site}
+        trunks.append(create_trunk(generator.choice(sorted(sources)), len(sites) - 1, 0.3, 5, 2.4 * CHANNEL_MBPS))
     priorities = generator.choice([[0], [0, 0, 0, 1], [0, 0, 1, 2]])
     channels = [
         replace(
@@ -59,6 +62,7 @@ class AdmissionSequence:
         self.live_channels = {index for index in range(self.channel_count) if generator.random() < 0.8}
         self.stalled_origins, self.directives = set(), Directives()
         self.viewer_counts, self.unplanned_pairs = {}, set()
+        self.streamless_channels = {}  # By edge, as the leader knows them.
         self.streams = {}  # By pair: since when it has had no route, or None.
         self.served_pairs, self.recent_streams, self.was_interrupted, self.log = set(), set(), {}, []
         self.run_for(1)
@@ -70,6 +74,12 @@ class AdmissionSequence:
             field = "stalled_channels" if origin in self.stalled_origins else "published_channels"
             fields = {field: sorted(self.live_channels), "final_sequences": switchovers}
             engine.handle_report(NodeReport(origin, 1, plan.epoch, **fields))
+        for edge in self.edges:
+            channels = {channel for channel, node in self.viewer_counts.keys() - self.streams.keys() if node == edge}
+            channels -= self.live_channels
+            if channels != self.streamless_channels.get(edge):
+                engine.handle_report(NodeReport(edge, 1, plan.epoch, streamless_channels=tuple(channels)))
+                self.streamless_channels[edge] = channels
         engine.report_routes(plan.epoch, [(*pair, NO_NODE) for pair in self.viewer_counts.keys() - self.served_pairs])
 
     def run_for(self, duration_s):
@@ -119,12 +129,11 @@ class AdmissionSequence:
             if pair[0] not in event_channels
             and not any(other[0] == pair[0] and trunk in trunks[other] for other in paths.keys() & self.streams.keys())
         }
-        parents = {trunk.target_site: trunk.sites for trunk in plan.topology.trunks}
         for edge, channel, resource, index, *_ in plan.refusals.tolist():
             if channel in self.live_channels and resource in (Resource.TRUNK, Resource.PREEMPTED_TRUNK):
                 trunk = plan.topology.trunks[index].sites
-                is_only_trunk = trunk == parents[sites[edge]] and trunk[0] == 2
-                assert not (is_only_trunk and trunk in idle_trunks), f"idle pairs keep {channel, edge} off {trunk}"
+                is_direct = trunk == (2, sites[edge])  # The pair requires no other trunk that may be full.
+                assert not (is_direct and trunk in idle_trunks), f"idle pairs keep {channel, edge} off {trunk}"
 
     def set_viewers(self, pair, viewer_count):
         self.driver.set_viewers([pair], viewer_count, is_blocked=viewer_count > 0)
@@ -168,11 +177,12 @@ class AdmissionSequence:
             self.driver.set_viewers([pair], viewer_count)
         self.driver.engine.acknowledge_epoch(self.driver.plan.epoch)
         self.driver.engine.request_epoch()
+        self.streamless_channels = {}
 
     def inject_loss(self, nodes=(), trunks=()):
         self.driver.engine.set_lost(frozenset(nodes), frozenset(trunks))
         self.run_for(0.5)
-        self.add_requests()
+        self.generator.choice([self.add_requests, self.add_requests, self.apply_topology])()
         self.run_for(0.5)
         self.driver.engine.set_lost(frozenset(), frozenset())
 
@@ -202,7 +212,8 @@ class AdmissionSequence:
         self.driver.engine.set_directives(self.directives)
 
     def wait_for_full_plan(self):
-        self.driver.run_for(28)
+        self.run_for(3)
+        self.driver.run_for(25)
 
     def run_steps(self, step_count):
         steps = [

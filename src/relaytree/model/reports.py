@@ -65,6 +65,8 @@ class NodeReport(msgspec.Struct, omit_defaults=True, tag=True, gc=False):
     short_sources: tuple[int, ...] = ()
     # The (channel, reason) of each answer 503 that viewers got in the last few seconds.
     refused_requests: tuple[tuple[int, str], ...] = ()
+    # Of those with the reason `no_publisher`: the channels that have no open stream either.
+    streamless_channels: tuple[int, ...] = ()
     # Origins only: the channels whose connected publishers have all stalled at some time in the last few seconds.
     interrupted_channels: tuple[int, ...] = ()
     # Origins only: the descriptors that the meters have published, where they differ from the plan's.

@@ -104,6 +104,10 @@ class NodeApi:
         report.viewer_shortage = self._subscriptions.capacity.find_shortage()
         self._recent_failures.record_stalls(self._publishing.publications)
         self._recent_failures.complete_report(report)
+        channels = (channel for channel, reason in report.refused_requests if reason == "no_publisher")
+        report.streamless_channels = tuple(
+            each for each in channels if self._subscriptions.get_feed(each).is_unavailable
+        )
         report.input_health = self._publishing.monitor.encode_report()
 
     def close_streams(self) -> None:

@@ -45,7 +45,7 @@ from relaytree.planning.routing.relief import Relief
 from relaytree.planning.settings import PlannerSettings, Protection
 from relaytree.planning.strategy import Strategy
 from relaytree.planning.tables.route_tables import encode_routes
-from relaytree.planning.tables.state import ACTIVE, ADMITTED, WAITING, WATCHED
+from relaytree.planning.tables.state import ACTIVE, ADMITTED, WATCHED
 from relaytree.planning.topology_transition import (
     compute_target_topology,
     create_transition,
@@ -148,6 +148,8 @@ class PlanningEngine:
         parents = dict.fromkeys((*report.blocked_channels, *report.unserved_channels), NO_NODE) | report.detour_parents
         if self._reported_routes.record_report(node, report.epoch, parents):
             self._moves.note_report()
+            self._review_refusals()
+        if self._reported_routes.record_streamless_channels(node, report.streamless_channels):
             self._review_refusals()
         excess_kbps = {target: rate for target, rate in report.excess_kbps.items() if 0 <= target < node_count}
         closed_sources = [source for source in report.closed_sources if 0 <= source < node_count]
@@ -311,13 +313,13 @@ class PlanningEngine:
         self._migration, self._may_migrate = None, True
         pairs = np.nonzero(self._planner.network.state.viewer_counts)
         viewer_counts = self._planner.demand.count_viewers(pairs[0], pairs[1])
-        waiting_flags = self._planner.network.state.flags[pairs] & WAITING
+        old_precedence = self._planner.precedence
         self._failover.keep_active_origins(self._planner.network.topology, topology)
         steered_shares = self._planner.demand.viewer_edges.steered_shares
         self._planner = self._create_planner(topology)
         self._planner.demand.viewer_edges.set_steered_share(np.arange(len(steered_shares)), steered_shares)
         self._planner.demand.set_viewer_counts(pairs[0], pairs[1], viewer_counts)
-        self._planner.network.state.flags[pairs] &= ~np.uint8(WAITING) | waiting_flags
+        self._planner.precedence.copy_state(old_precedence, (pairs[0], pairs[1]))
         self._invalidate_availability()
         self._schedule.cancel_job()
         self._is_started, self._topology_epoch = False, self.plan.epoch + 1
@@ -407,12 +409,14 @@ class PlanningEngine:
             return None
         if self.plan.epoch == 0:
             planner.refine_first_plan()
-            planner.preemption.preempt_channels()
-        else:
-            self._serve_remaining_pairs(is_full, now_s)
+        self._is_headroom_stale |= planner.enforce_admission_order()
+        ordered_count = self._count_unserved_pairs()
+        self._is_headroom_stale |= (has_moved := self._serve_remaining_pairs(is_full, now_s))
         planner.reconciler.remove_excess_overlaps()
         self._is_renewal_due |= planner.demand.growth.pop_release(planner.demand.session_duration_s, now_s)
         is_renewing = self._update_headroom(now_s) and self._check_renewal(now_s)
+        if has_moved or self._count_unserved_pairs() < ordered_count:  # The sizing of the headroom serves pairs too.
+            self._is_headroom_stale |= planner.enforce_admission_order()
         is_renewing &= not self._failover.has_running_switchover()  # Its former tree has only leases.
         if is_renewing:
             self._renewed_pair_count, self._is_renewal_due = planner.demand.pair_count, False
@@ -425,22 +429,17 @@ class PlanningEngine:
         self._close_evacuated_resources()
         return result
 
-    def _serve_remaining_pairs(self, is_full: bool, now_s: float) -> None:
-        """Make room for the pairs that no route with free capacity serves."""
-        planner = self._planner
-        self._is_headroom_stale |= planner.enforce_admission_order()
-        old_count = self._count_unserved_pairs()
+    def _serve_remaining_pairs(self, is_full: bool, now_s: float) -> bool:
+        """Make room for the pairs that no route with free capacity serves, and return whether a route has changed."""
         if self._migration is not None:
-            has_changed = self._migration.move_channels()
             self._full_plan_s = now_s + self._settings.full_plan_interval_s  # It would undo the moves.
-        else:
-            has_changed = planner.preemption.preempt_channels()
-            unserved_count = self._count_unserved_pairs()
-            is_due = is_full or unserved_count > len(self.plan.refusals)
-            has_changed |= self._relief.move_channels(planner.resolver, unserved_count, is_due, now_s)
-        if has_changed or self._count_unserved_pairs() < old_count:
-            planner.enforce_admission_order()
-        self._is_headroom_stale |= has_changed
+            return self._migration.move_channels()
+        has_changed = self._planner.preemption.preempt_channels()
+        if self.plan.epoch == 0:
+            return has_changed
+        unserved_count = self._count_unserved_pairs()
+        is_due = is_full or unserved_count > len(self.plan.refusals)
+        return self._relief.move_channels(self._planner.resolver, unserved_count, is_due, now_s) or has_changed
 
     def _start_migration(self, assignments: dict[int, OriginAssignment]) -> bool:
         """Return to the old capacities and to `assignments`, if the planner's first step has displaced a pair."""
@@ -597,6 +596,7 @@ class PlanningEngine:
         if self.plan.epoch == 0:
             planner.descriptors.adopt_pending()
         self._update_availability(now_s)
+        planner.precedence.mark_idle_pairs(self._reported_routes.list_streamless_pairs(len(planner.demand.priorities)))
         planner.descriptors.adopt_pending()
         planner.serve_changed_demand(max_channel_count)
         if planner.demand.has_toggled_pairs.any():

@@ -13,6 +13,7 @@ import pytest
 
 from relaytree.client import Client, Frame, RequestError, decode_end
 from relaytree.model.records import MAX_FRAME_SIZE_BYTES, RECORD_HEADER, RecordKind, RecordParser, encode_record
+from relaytree.model.reports import NodeReport
 from relaytree.node.core.streams.feed import STALL_TIMEOUT_S
 from relaytree.node.ingest import channel_input
 from relaytree.node.ingest.mpegts import NULL_PACKET
@@ -195,6 +196,21 @@ async def test_errors_have_a_status_and_a_reason(
     async with session.request(method, edge.url + target) as response:
         assert (response.status, (await response.json())["reason"]) == (expected_status, expected_reason)
     assert edge.data_plane.listener is None
+
+
+async def test_report_lists_a_channel_as_streamless_until_a_stream_starts(origin, edge, session) -> None:
+    url = f"{edge.url}{FRAMES_PATH}?token=view-token"
+    async with session.get(url) as response:
+        assert response.status == 503
+    edge.api.complete_report(report := NodeReport(0, 0, 0))
+    assert report.streamless_channels == (0,)
+    async with open_publisher(origin), session.get(url) as response:
+        edge.api.complete_report(report := NodeReport(0, 0, 0))
+        assert (response.status, report.refused_requests, report.streamless_channels) == (
+            200,
+            ((0, "no_publisher"),),
+            (),
+        )
 
 
 @pytest.mark.parametrize("resource", ["frames", "stream.ts"])

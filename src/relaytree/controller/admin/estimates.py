@@ -160,7 +160,9 @@ class _VirtualCluster:
             for node in {node for nodes in origins.values() for node in nodes}:
                 start, own_channels = plan.origin_starts.get(node), [each for each in channels if node in origins[each]]
                 report = NodeReport(node, start.incarnation if start else 0, plan.epoch)
-                report.published_channels = own_channels
+                indexes = range(len(plan.topology.channels))
+                active_channels = {each for each in indexes if plan.get_active_origin(each) == node}
+                report.published_channels = sorted(active_channels.union(own_channels))
                 report.final_sequences = dict.fromkeys(own_channels, 1)
                 self.engine.handle_report(report)
 

@@ -1,11 +1,14 @@
 """The reported demand, as far as one plan's topology can index it."""
 
 import asyncio
+from collections.abc import Mapping
 
 import numpy as np
 
 from relaytree.controller.planner.replica import PlannerReplica
 from relaytree.controller.report_table import DemandRows
+from relaytree.model.plan import Plan, check_members, compute_pair_keys, compute_table_keys
+from relaytree.model.reports import NodeReport
 from relaytree.model.topology import Topology
 
 
@@ -19,3 +22,12 @@ def select_present_pairs(demand: DemandRows, topology: Topology) -> DemandRows:
     nodes = [index for index, node in enumerate(topology.nodes) if not node.is_removed]
     is_present = np.isin(demand.channels, channels) & np.isin(demand.edges, nodes)
     return DemandRows(*(column[is_present] for column in demand))
+
+
+def remove_unplanned_requests(demand: DemandRows, plan: Plan, reports: Mapping[int, NodeReport]) -> DemandRows:
+    """Omit the pairs that their edges lack, unless `plan` refuses them. An estimate would take them for streams."""
+    rows = [(node, channel) for node, report in reports.items() for channel in report.blocked_channels]
+    edges, channels = np.array(rows, np.intp).reshape(-1, 2).T
+    keys = np.setdiff1d(compute_pair_keys(edges, channels), compute_table_keys(plan.refusals))
+    is_kept = ~check_members(compute_pair_keys(demand.edges, demand.channels), keys)
+    return DemandRows(*(column[is_kept] for column in demand))

@@ -30,7 +30,7 @@ from relaytree.controller.admin.explanation import explain_pair
 from relaytree.controller.admin.export import create_scenario_archive, parse_day_count
 from relaytree.controller.admin.health import HealthMonitor
 from relaytree.controller.admin.input_table import list_inputs
-from relaytree.controller.admin.live_demand import get_live_demand
+from relaytree.controller.admin.live_demand import get_live_demand, remove_unplanned_requests
 from relaytree.controller.admin.timeline.query import read_timeline
 from relaytree.controller.planner.credential_file import CredentialFile
 from relaytree.controller.planner.replica import PlannerReplica
@@ -133,6 +133,7 @@ class AdminApi:
             raise
 
     async def _estimate_change(self, plan: Plan, demand: DemandRows, change: Change) -> tuple[Preview, Plan]:
+        demand = remove_unplanned_requests(demand, plan, self._replica.get_reports())
         async with self._estimate_lock:
             return await estimate_change(plan, demand, change, self._settings)
 

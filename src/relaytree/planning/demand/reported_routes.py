@@ -42,6 +42,7 @@ class ReportedRoutes:
         self._epochs: dict[int, int] = {}  # By node.
         self._parents: dict[int, dict[int, int]] = {}  # By node, then by channel. NO_NODE: the viewers are unserved.
         self._rows: dict[int, NDArray[np.intp]] = {}  # By node: its `_parents` as (channel, node, parent), on demand.
+        self._streamless_channels: dict[int, tuple[int, ...]] = {}  # By edge.
         self._earlier_plans = deque[Plan](maxlen=_RECENT_PLAN_COUNT - 1)  # The latest first.
 
     @property
@@ -56,6 +57,18 @@ class ReportedRoutes:
         if parents != old_parents:
             self._rows.pop(node, None)
         return parents != old_parents
+
+    def record_streamless_channels(self, node: int, channels: tuple[int, ...]) -> bool:
+        """Replace `NodeReport.streamless_channels` of `node`, and return whether it has a new one."""
+        old_channels = self._streamless_channels.pop(node, ())
+        if channels:
+            self._streamless_channels[node] = channels
+        return not set(channels).issubset(old_channels)
+
+    def list_streamless_pairs(self, channel_count: int) -> tuple[NDArray[np.intp], NDArray[np.intp]]:
+        rows = [(channel, node) for node, channels in self._streamless_channels.items() for channel in channels]
+        channels, edges = np.array([row for row in rows if 0 <= row[0] < channel_count], np.intp).reshape(-1, 2).T
+        return channels, edges
 
     def record_epochs(self, epochs: dict[int, int]) -> None:
         """Replace the epochs of nodes that have only primary parents."""

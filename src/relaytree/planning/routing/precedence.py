@@ -73,7 +73,17 @@ class Precedence:
         self._hold_end_s = -math.inf
         self._spare_kbps = np.full(len(self._get_used_kbps()), np.inf)  # By resource; infinite unless it was scarce.
         self._taken_kbps = np.zeros(len(self._spare_kbps))  # Of that, by the pairs that the next epoch admits.
-        self._has_lost_edge = np.zeros(len(self._all_channels), np.bool_)  # By channel, in that fault.
+        self._has_lost_edge = np.zeros(demand.site_viewers.shape, np.bool_)  # By [channel, site], with a stream.
+
+    def copy_state(self, old: "Precedence", watched_pairs: Pairs) -> None:
+        """Continue from the planner of the previous topology."""
+        state, old_state = self._network.state, old._network.state
+        state.flags[watched_pairs] &= old_state.flags[watched_pairs] | ~np.uint8(WAITING)
+        (channel_count, site_count), node_count = old._has_lost_edge.shape, len(old_state.nodes)
+        self._hold_end_s, self._has_lost_edge[:channel_count, :site_count] = old._hold_end_s, old._has_lost_edge
+        hops = len(state.nodes) + state.hop_indexes[:site_count, :site_count]
+        self._spare_kbps[hops] = old._spare_kbps[node_count + old_state.hop_indexes]
+        self._spare_kbps[:node_count], self._spare_kbps[-1] = old._spare_kbps[:node_count], np.inf
 
     def restore_flags(self, refusals: Table, blocked_pairs: Pairs, is_new_leader: bool) -> None:
         """Record which pairs the edges lack. A new leader assumes that all others are admitted, unless refused."""
@@ -110,6 +120,12 @@ class Precedence:
         self._record_served_pairs(np.flatnonzero(is_changed & ~records["is_changed"]))
         is_used = records["branch_count"] + records["unserved_count"] > 0
         return bool((is_changed & is_used).any() and records["unserved_count"].any())
+
+    def mark_idle_pairs(self, streamless_pairs: Pairs) -> None:
+        """Make the off-air pairs waiting whose edges report that they have only requests, and no open stream."""
+        flags = self._network.state.flags
+        is_idle = self._demand.is_off_air[streamless_pairs[0]] & (flags[streamless_pairs] & REQUESTED == WATCHED)
+        flags[select_pairs(streamless_pairs, is_idle)] |= WAITING
 
     def record_epoch(self, retained_channels: NDArray[np.intp]) -> None:
         """Admit the pairs that the epoch serves. `retained_channels` have branches, but have lost their origin."""
@@ -153,7 +169,8 @@ class Precedence:
         if is_scarce.any():
             self._hold_end_s = self._editor.now_s + INTERRUPTION_TIMEOUT_S
             self._spare_kbps = np.where(is_scarce, free_kbps.clip(0), np.inf)
-            self._has_lost_edge |= (state.flags[:, lost_edges] & (WATCHED | WAITING) == WATCHED).any(axis=1)
+            channels, columns = np.nonzero(state.flags[:, lost_edges] & (WATCHED | WAITING) == WATCHED)
+            self._has_lost_edge[channels, state.nodes["site"][lost_edges[columns]]] = True
 
     @contextmanager
     def hold_capacity(self) -> Iterator[None]:
@@ -195,30 +212,35 @@ class Precedence:
             return False
         all_channels = np.union1d(users, short_channels)
         index, waiting = undo_log.save_channels(all_channels), find_flagged_pairs(network, all_channels, WAITING)
-        # The viewers of a lost edge resume at another one.
-        is_exempt = is_held | (demand.priorities > demand.priorities[is_held].min(initial=np.iinfo(np.int64).max))
-        is_off_air, is_expected = demand.is_off_air[waiting[0]], state.flags[waiting] & EXPECTED != 0
-        is_first = is_expected | (is_exempt[waiting[0]] & ~is_off_air)
-        with withhold_pairs(network, select_pairs(waiting, ~is_first)):
-            with withhold_pairs(network, select_pairs(waiting, is_first)):
-                self._editor.admit_channels(users)
-                self._router.serve_channels(short_channels)
-            if is_kept := is_held.any() or (state.flags[pairs] & ACTIVE).any():
-                self._router.serve_channels(sort_distinct(waiting[0][is_first]))
-        if not is_kept:
+        is_watched = (state.flags[waiting] & WATCHED != 0) & ~demand.is_off_air[waiting[0]]
+        is_expected = state.flags[waiting] & EXPECTED != 0
+        # The hold applies neither to a higher priority, nor to the viewers of a lost edge who resume at another one.
+        is_exempt = self._has_lost_edge[waiting[0], state.nodes["site"][waiting[1]]]
+        is_exempt |= is_held.any() and demand.priorities[waiting[0]] > demand.priorities[is_held].max()
+        groups = np.select([is_exempt & is_watched, is_expected, is_watched], [0, 1, 2], 3)
+        with withhold_pairs(network, waiting):
+            self._editor.admit_channels(users)
+            self._router.serve_channels(short_channels)
+        if not (is_held.any() or (state.flags[pairs] & ACTIVE).any()):
             undo_log.undo_changes(index)
             return False
+        self._serve_group(waiting, groups, 0)
         with self.hold_capacity():
             used_kbps = self._get_used_kbps()
-            for is_selected in (~is_first & ~is_off_air, ~is_first & is_off_air):
-                self._router.serve_channels(sort_distinct(waiting[0][is_selected]))
+            for group in (1, 2, 3):
+                self._serve_group(waiting, groups, group)
             self._taken_kbps = (self._get_used_kbps() - used_kbps).clip(0) * is_held.any()
         return True
 
+    def _serve_group(self, pairs: Pairs, groups: NDArray[Any], group: int) -> None:
+        with withhold_pairs(self._network, select_pairs(pairs, groups > group)):
+            self._router.serve_channels(sort_distinct(pairs[0][groups == group]))
+
     def _find_held_channels(self) -> NDArray[np.bool_]:
         """Return whether each channel has an interrupted stream for which capacity is held."""
-        is_held = self._has_lost_edge.copy()
+        is_held = np.zeros(len(self._all_channels), np.bool_)
         if self._hold_end_s > -math.inf:
+            is_held |= self._has_lost_edge.any(axis=1)
             is_held[self._find_admitted_unserved_pairs(self._all_channels, WATCHED)[0]] = True
         return is_held
 
