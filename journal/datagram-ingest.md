@@ -52,3 +52,37 @@ For SRT it takes about a tenth more than MediaMTX, so that target is **missed**.
 
 A picture is complete at the origin well within 60 ms. Its first byte misses that at p99. Meeting it would require a hold of about 25 ms, which splits every picture of a paced
 stream and doubles the frames on the whole tree, for bytes that no decoder can use yet.
+
+## Repair of plain UDP only by proof
+
+The first design judged each datagram alone, and discarded one that did not continue the counters and resembled a recent one. Filler data
+repeats with the counters, so [good streams lost packets](bugs/IG1-filler-is-dropped-as-duplicate.md). Now everything behind a gap waits, and a search
+looks for an order of the held datagrams without a gap. It is used only if it is the only one, and if a PID has two gaps or the omitted
+datagrams are copies. A valid stream has no gap, and a loss or a splice has one for each PID, so neither is ever changed.
+
+| option | result |
+| --- | --- |
+| Hash the whole datagram, and keep the rest. | Rejected without a trial: filler is equal in every byte. |
+| Require two gaps also for a copy. | An immediate duplicate has only one, exactly like a loss of 9 packets. Only its content tells. |
+| Let a copy of filler wait for the timeout. | It was then placed by chance among the next picture's packets. Copies within 3 datagrams now go at once. |
+| Guess between two orders. | The former rule did. It is right half of the time, and the other half hides the damage from the decoder. |
+
+Synthetic streams, in datagrams of 7 packets unless stated; the share of cases with a wrong output:
+
+| case | before | now |
+| --- | ---: | ---: |
+| valid streams with duplicate packets and discontinuities, in 9 divisions | 122 of 180 | 0 |
+| wrong counters in the tables | 120 of 120 | 0 |
+| losses in filler | 20 of 20 streams | 0 |
+| a datagram 3 positions late, with filler | 227 of 250 | 1 |
+| the same without filler | 0 of 172 | 6 |
+| the same in datagrams of 1 to 7 packets | 28 of 334 | 5 |
+| a session's first duplicate, in datagrams of 1 to 7 packets | 0 of 334 | 75 |
+| time to read a datagram; with 20% loss | 0.70 µs; 0.57 µs | 0.92 µs; 10.6 µs |
+
+A copy with one packet of each PID is a valid duplicate packet. It passes, unless the network has provably duplicated a datagram in the last 60 s.
+A loss in filler with datagrams of other sizes can still look like a copy, and then costs one more datagram of filler.
+
+**Counters cannot repair every late datagram (IG16).** Take datagrams A, B, C, D of one PID with 7, 7, 2 and 7 packets. A and D begin with the same counter.
+So the arrivals B C A D, in which A is late, and B C D A, in which it is later, have the same counters at every position. They require different repairs.
+`test_datagrams_whose_counters_permit_two_orders_pass_unchanged_and_are_counted` shows it. RTP has no such limit.

@@ -1,8 +1,8 @@
 """Restores the order of one sender's datagrams, and removes duplicates.
 
-RTP numbers its datagrams. Plain UDP does not, so there a datagram is the next one if it continues the continuity
-counters of its PIDs. The next datagram passes at once. Any other is held until the gap before it is filled or has
-timed out, so a stream without loss is never delayed or changed.
+The next datagram passes at once, so a stream without a fault is never delayed or changed. Any other is held until the
+gap before it is filled or has timed out. RTP numbers its datagrams. Plain UDP does not, so all its datagrams wait
+behind a gap, and leave in the order of their arrival unless `continuity` proves another.
 """
 
 from typing import Any
@@ -12,32 +12,41 @@ import numpy as np
 from relaytree.jit.integers import read_integer
 from relaytree.jit.kernels import compile_function
 from relaytree.jit.memory import get_array_address, view_memory
+from relaytree.node.ingest.listeners import continuity
 from relaytree.node.ingest.listeners.picture_buffer import SYNC_BYTE, allocate_pages, append_bytes
-from relaytree.node.ingest.mpegts_health import NULL_PID
 from relaytree.node.ingest.mpegts_packets import PACKET_SIZE
 from relaytree.node.io import native
 
 REORDER_TIMEOUT_S = 0.05
 NO_SEQUENCE = -1  # Of plain UDP.
 MAX_RTP_HELD_COUNT = 128
-MAX_UDP_HELD_COUNT = 12  # Continuity counters repeat after 16 datagrams of one PID.
 
 _MAX_HELD_SIZE = 2048  # Larger datagrams keep their order of arrival.
 _SEQUENCE_COUNT = 1 << 16
-_MAX_LATE_COUNT = 512  # An earlier sequence number is a restart of the sender, unless the stream continues meanwhile.
-_FINGERPRINT_COUNT = 64
-_NO_COUNTER = 0xFF
+# An earlier sequence number, or one after this silence, is a restart unless the stream continues meanwhile.
+_MAX_LATE_COUNT, _MAX_LATE_DURATION_S = 512, 0.5
+# So is a later one (RFC 3550, A.1), unless the stream has this multiple of its mean rate in the silence.
+_MAX_DROPOUT_COUNT, _MAX_DROPOUT_RATE_FACTOR = 3000, 2.0
+_FINGERPRINT_COUNT, _FINGERPRINT_FACTOR = 64, 0x2545_F491_4F6C_DD1D
+_STRICT_DURATION_S = 60.0  # After a duplicate datagram.
 _COUNT_NAMES = "lost_datagrams", "reordered_datagrams", "duplicate_datagrams"
-_HELD = np.dtype([("size", "i8"), ("sequence", "i8"), ("time_s", "f8"), ("data", np.uint8, _MAX_HELD_SIZE)])
+_HELD = np.dtype(
+    [
+        *((name, np.int64) for name in ("size", "sequence", "output_count", "fingerprint")),
+        ("copy_distance", np.int64),  # The datagrams since the arrival of an equal one, or 0.
+        ("time_s", np.float64),
+        ("data", np.uint8, _MAX_HELD_SIZE),
+    ]
+)
 _HELD_SIZE = _HELD.itemsize
 _STATE = np.dtype(
     [
-        *((name, np.int64) for name in (*_COUNT_NAMES, "held_address", "held_count", "next_sequence")),
-        ("is_unaligned", np.int64),  # The sender's datagrams are not whole 188-byte packets, as by ffmpeg's default.
-        ("output_time_s", np.float64),
+        *((name, np.int64) for name in (*_COUNT_NAMES, "held_address", "held_count", "next_sequence", "output_count")),
+        ("is_unaligned", np.int64),  # The latest datagram was not whole 188-byte packets, as by ffmpeg's default.
+        *((name, np.float64) for name in ("start_time_s", "output_time_s", "strict_end_s")),
         ("fingerprint_count", np.int64),
         ("fingerprints", np.int64, _FINGERPRINT_COUNT),
-        ("counters", np.uint8, NULL_PID + 1),  # Of each PID's latest output packet.
+        ("continuity", continuity.CONTINUITY),
     ]
 )
 
@@ -48,10 +57,11 @@ def get_order(address: int) -> Any:
 
 
 @compile_function
-def reset_order(order: Any, sequence: int) -> None:
+def reset_order(order: Any, sequence: int, now_s: float) -> None:
     """Start a new sender's stream at `sequence`."""
-    order.held_count, order.next_sequence, order.is_unaligned = 0, sequence, False
-    order.counters[:], order.fingerprints[:] = _NO_COUNTER, 0
+    order.held_count, order.next_sequence, order.output_count, order.is_unaligned = 0, sequence, 0, False
+    order.start_time_s = order.strict_end_s = now_s
+    order.continuity.markers[:], order.continuity.is_pes[:], order.fingerprints[:] = continuity.NO_MARKER, False, 0
 
 
 @compile_function
@@ -61,82 +71,12 @@ def _get_held(order: Any) -> Any:
 
 
 @compile_function
-def _read_counted_pid(payload: Any, start: int) -> int:
-    """Return `NULL_PID` for a packet that does not advance a counter."""
-    return (payload[start + 1] & 0x1F) << 8 | payload[start + 2] if payload[start + 3] & 0x10 else NULL_PID
-
-
-@compile_function
-def _is_first_of_pid(payload: Any, start: int, pid: int) -> bool:
-    for earlier_start in range(start - PACKET_SIZE, -1, -PACKET_SIZE):
-        if _read_counted_pid(payload, earlier_start) == pid:
-            return False
-    return pid != NULL_PID
-
-
-@compile_function
-def _is_next(order: Any, payload: Any, sequence: int) -> bool:
-    if sequence != NO_SEQUENCE:
-        return bool(sequence == order.next_sequence)
-    for start in range(0, len(payload), PACKET_SIZE):
-        pid = _read_counted_pid(payload, start)
-        has_gap = order.counters[pid] != _NO_COUNTER and (payload[start + 3] - order.counters[pid]) & 0x0F != 1
-        is_discontinuity = payload[start + 3] & 0x20 and payload[start + 4] and payload[start + 5] & 0x80
-        if has_gap and not is_discontinuity and _is_first_of_pid(payload, start, pid):
-            return False
-    return True
-
-
-@compile_function
-def _precedes_held(order: Any, payload: Any) -> bool:
-    """Return whether a plain datagram shares a PID with the held ones, and does not continue their counters."""
-    for start in range(0, len(payload), PACKET_SIZE):
-        pid = _read_counted_pid(payload, start)
-        if _is_first_of_pid(payload, start, pid):
-            step = 1
-            for held in _get_held(order):
-                for held_start in range(0, held.size, PACKET_SIZE):
-                    if _read_counted_pid(held.data, held_start) == pid:
-                        step = (payload[start + 3] - held.data[held_start + 3]) & 0x0F
-            if step != 1:
-                return True
-    return False
-
-
-@compile_function
-def _compute_fingerprint(payload: Any) -> int:
-    """Return 0 for padding, which repeats in any stream."""
-    fingerprint = 0
-    for start in range(0, len(payload), PACKET_SIZE):
-        if _read_counted_pid(payload, start) != NULL_PID:
-            header, tail = read_integer(payload, start + 1, 3), read_integer(payload, start + PACKET_SIZE - 4, 4)
-            fingerprint = fingerprint * 1_000_003 + (tail << 24 | header)
-    return fingerprint
-
-
-@compile_function
-def _get_distance(order: Any, sequence: int) -> int:
-    return int((sequence - order.next_sequence) % _SEQUENCE_COUNT)
-
-
-@compile_function
-def _is_duplicate(order: Any, sequence: int, fingerprint: int) -> bool:
-    """An RTP datagram that arrives after its gap has timed out also counts."""
-    if sequence == NO_SEQUENCE:
-        return fingerprint != 0 and fingerprint in order.fingerprints
-    for held in _get_held(order):
-        if held.sequence == sequence:
-            return True
-    return _get_distance(order, sequence) >= _SEQUENCE_COUNT - _MAX_LATE_COUNT
-
-
-@compile_function
-def _output_payload(order: Any, buffer: Any, payload: Any, sequence: int, now_s: float) -> None:
-    append_bytes(buffer, payload)
-    order.next_sequence, order.output_time_s = (sequence + 1) % _SEQUENCE_COUNT, now_s
-    if sequence == NO_SEQUENCE and not order.is_unaligned:
-        for start in range(0, len(payload), PACKET_SIZE):
-            order.counters[_read_counted_pid(payload, start)] = payload[start + 3] & 0x0F
+def _hold_payload(order: Any, payload: Any, sequence: int, now_s: float) -> Any:
+    order.held_count += 1
+    held = _get_held(order)[-1]
+    held.size, held.sequence, held.output_count, held.time_s = len(payload), sequence, order.output_count, now_s
+    native.memmove(get_array_address(held.data), get_array_address(payload), len(payload))
+    return held
 
 
 @compile_function
@@ -146,13 +86,31 @@ def _remove_held(order: Any, index: int) -> None:
 
 
 @compile_function
-def _output_held(order: Any, buffer: Any, can_reorder: bool, now_s: float) -> None:
-    """Output the held datagrams that continue the stream."""
+def _output_payload(order: Any, buffer: Any, payload: Any, sequence: int, now_s: float) -> None:
+    append_bytes(buffer, payload)
+    order.next_sequence, order.output_time_s = (sequence + 1) % _SEQUENCE_COUNT, now_s
+    order.output_count += 1
+    if sequence == NO_SEQUENCE and not order.is_unaligned:
+        continuity.record_markers(order.continuity, order.continuity.markers, payload)
+
+
+@compile_function
+def _output_held(order: Any, buffer: Any, index: int, now_s: float) -> None:
+    held = _get_held(order)[index]
+    _output_payload(order, buffer, held.data[: held.size], held.sequence, now_s)
+
+
+@compile_function
+def _get_distance(order: Any, sequence: int) -> int:
+    return int((sequence - order.next_sequence) % _SEQUENCE_COUNT)
+
+
+@compile_function
+def _release_rtp(order: Any, buffer: Any, now_s: float) -> None:
     index = 0
-    while index < order.held_count and (can_reorder or not index):
-        held = _get_held(order)[index]
-        if _is_next(order, held.data[: held.size], held.sequence):
-            _output_payload(order, buffer, held.data[: held.size], held.sequence, now_s)
+    while index < order.held_count:
+        if _get_held(order)[index].sequence == order.next_sequence:
+            _output_held(order, buffer, index, now_s)
             _remove_held(order, index)
             index = 0
         else:
@@ -160,24 +118,111 @@ def _output_held(order: Any, buffer: Any, can_reorder: bool, now_s: float) -> No
 
 
 @compile_function
-def _skip_gap(order: Any, buffer: Any, now_s: float) -> None:
-    """Release at least one held datagram. A gap of plain UDP counts as one lost datagram, whatever its length."""
-    first = _get_held(order)[0]
-    if first.sequence == NO_SEQUENCE:
-        order.lost_datagrams += 1
-        order.counters[:] = _NO_COUNTER
-        _output_held(order, buffer, False, now_s)
-        return
-    distance = _SEQUENCE_COUNT
+def _skip_rtp_gap(order: Any, buffer: Any, now_s: float) -> None:
+    first, distance = _get_held(order)[0], _SEQUENCE_COUNT
     for held in _get_held(order):
         distance = min(distance, _get_distance(order, held.sequence))
-    if distance >= _SEQUENCE_COUNT // 2 and order.output_time_s > first.time_s:
+    if distance >= _SEQUENCE_COUNT // 2 and order.output_count > first.output_count:
         order.duplicate_datagrams += 1
         _remove_held(order, 0)
         return
-    order.lost_datagrams += distance if distance < _SEQUENCE_COUNT // 2 else 0
+    rate = order.output_count / max(order.output_time_s - order.start_time_s, 1.0)
+    max_lost_count = max(_MAX_DROPOUT_COUNT, _MAX_DROPOUT_RATE_FACTOR * rate * (now_s - order.output_time_s))
+    order.lost_datagrams += distance if distance < min(max_lost_count, _SEQUENCE_COUNT // 2) else 0
     order.next_sequence = (order.next_sequence + distance) % _SEQUENCE_COUNT
-    _output_held(order, buffer, True, now_s)
+    _release_rtp(order, buffer, now_s)
+
+
+@compile_function
+def _receive_rtp(order: Any, buffer: Any, payload: Any, sequence: int, now_s: float) -> None:
+    """A datagram that arrives after its gap has timed out counts as a duplicate."""
+    if sequence == order.next_sequence:
+        order.reordered_datagrams += order.held_count > 0
+        _output_payload(order, buffer, payload, sequence, now_s)
+        _release_rtp(order, buffer, now_s)
+        return
+    is_duplicate = _get_distance(order, sequence) >= _SEQUENCE_COUNT - _MAX_LATE_COUNT
+    is_duplicate &= now_s < order.output_time_s + _MAX_LATE_DURATION_S
+    for held in _get_held(order):
+        is_duplicate |= held.sequence == sequence
+    if is_duplicate:
+        order.duplicate_datagrams += 1
+        return
+    _hold_payload(order, payload, sequence, now_s)
+    if order.held_count == MAX_RTP_HELD_COUNT:
+        _skip_rtp_gap(order, buffer, now_s)
+
+
+@compile_function
+def _count_duplicates(order: Any, count: int, now_s: float) -> None:
+    order.duplicate_datagrams += count
+    order.strict_end_s = now_s + _STRICT_DURATION_S if count else order.strict_end_s
+
+
+@compile_function
+def _release_plain(order: Any, buffer: Any, is_due: bool, now_s: float) -> None:
+    """Output what is certain, and if `is_due` at least one datagram. A gap counts as one lost datagram."""
+    state = order.continuity
+    while order.held_count:
+        held, index = _get_held(order), 0
+        if not continuity.is_continuation(state, state.markers, held[0].data[: held[0].size]):
+            order_count = continuity.search_order(state, held, is_due) if continuity.find_gaps(state, held) else 2
+            if order_count == 1:
+                for position, index in enumerate(state.path[: state.path_length]):
+                    order.reordered_datagrams += index > state.path[position : state.path_length].min()
+                    _output_held(order, buffer, index, now_s)
+                _count_duplicates(order, order.held_count - state.path_length, now_s)
+                order.held_count = 0
+                return
+            if not is_due:
+                return
+            is_due = False
+            if not order_count and state.path_length:
+                order.reordered_datagrams, index = order.reordered_datagrams + 1, state.path[0]
+            elif continuity.is_first_a_copy(state, held):
+                _count_duplicates(order, 1, now_s)
+                _remove_held(order, 0)
+                continue
+            else:
+                order.lost_datagrams += 1
+                state.markers[:] = continuity.NO_MARKER
+        _output_held(order, buffer, index, now_s)
+        _remove_held(order, index)
+        is_due = False
+
+
+@compile_function
+def _compute_fingerprint(payload: Any) -> int:
+    fingerprint, factor = read_integer(payload, len(payload) - 4, 4), _FINGERPRINT_FACTOR
+    for word in view_memory(get_array_address(payload), len(payload) // 8, np.int64):
+        fingerprint, factor = fingerprint + (word ^ word >> 29) * factor, factor * _FINGERPRINT_FACTOR
+    return int(fingerprint)
+
+
+@compile_function
+def _receive_plain(order: Any, buffer: Any, payload: Any, now_s: float) -> None:
+    state, fingerprint = order.continuity, _compute_fingerprint(payload)
+    state.is_strict = now_s < order.strict_end_s
+    if not order.held_count and continuity.is_continuation(state, state.markers, payload):
+        _output_payload(order, buffer, payload, NO_SEQUENCE, now_s)
+    else:
+        held = _hold_payload(order, payload, NO_SEQUENCE, now_s)
+        held.fingerprint, held.copy_distance = fingerprint, 0
+        for distance in range(_FINGERPRINT_COUNT, 0, -1):
+            if order.fingerprints[(order.fingerprint_count - distance) % _FINGERPRINT_COUNT] == fingerprint:
+                held.copy_distance = distance
+        _release_plain(order, buffer, order.held_count == continuity.MAX_HELD_COUNT, now_s)
+    order.fingerprints[order.fingerprint_count % _FINGERPRINT_COUNT] = fingerprint
+    order.fingerprint_count += 1
+
+
+@compile_function
+def _skip_gap(order: Any, buffer: Any, now_s: float) -> None:
+    """Release at least one held datagram."""
+    if _get_held(order)[0].sequence == NO_SEQUENCE:
+        _release_plain(order, buffer, True, now_s)
+    else:
+        _skip_rtp_gap(order, buffer, now_s)
 
 
 @compile_function
@@ -187,34 +232,28 @@ def skip_expired_gaps(order: Any, buffer: Any, now_s: float) -> None:
 
 
 @compile_function
+def _is_aligned(payload: Any) -> bool:
+    is_aligned = len(payload) % PACKET_SIZE == 0
+    for start in range(0, len(payload), PACKET_SIZE):
+        is_aligned &= payload[start] == SYNC_BYTE
+    return is_aligned
+
+
+@compile_function
 def receive_payload(order: Any, buffer: Any, payload: Any, sequence: int, now_s: float) -> None:
     """Append `payload` to the picture buffer in its order. It must not be empty."""
-    is_plain = sequence == NO_SEQUENCE
-    if is_plain and (len(payload) % PACKET_SIZE or payload[0] != SYNC_BYTE):
-        order.is_unaligned = True
-    if order.is_unaligned or len(payload) > _MAX_HELD_SIZE:
+    is_unaligned = sequence == NO_SEQUENCE and not _is_aligned(payload)
+    if order.is_unaligned and not is_unaligned:
+        order.continuity.markers[:], order.is_unaligned = continuity.NO_MARKER, False
+    if is_unaligned or len(payload) > _MAX_HELD_SIZE:
         while order.held_count:
             _skip_gap(order, buffer, now_s)
+        order.is_unaligned = is_unaligned
         _output_payload(order, buffer, payload, sequence, now_s)
-        return
-    fingerprint = _compute_fingerprint(payload) if is_plain else 0
-    if _is_next(order, payload, sequence) and not (
-        is_plain and order.held_count and not _precedes_held(order, payload)
-    ):
-        order.reordered_datagrams += order.held_count > 0
-        _output_payload(order, buffer, payload, sequence, now_s)
-        _output_held(order, buffer, True, now_s)
-    elif _is_duplicate(order, sequence, fingerprint):
-        order.duplicate_datagrams += 1
+    elif sequence == NO_SEQUENCE:
+        _receive_plain(order, buffer, payload, now_s)
     else:
-        order.held_count += 1
-        held = _get_held(order)[-1]
-        held.size, held.sequence, held.time_s = len(payload), sequence, now_s
-        native.memmove(get_array_address(held.data), get_array_address(payload), len(payload))
-        if order.held_count == (MAX_UDP_HELD_COUNT if is_plain else MAX_RTP_HELD_COUNT):
-            _skip_gap(order, buffer, now_s)
-    order.fingerprints[order.fingerprint_count % _FINGERPRINT_COUNT] = fingerprint
-    order.fingerprint_count += 1
+        _receive_rtp(order, buffer, payload, sequence, now_s)
 
 
 class DatagramOrder:

@@ -86,7 +86,7 @@ def _receive_datagram(state: Any, order: Any, buffer: Any, datagram: Any, name: 
         state.session, state.synchronization_source = state.session + 1, synchronization_source
         state.sender[0], state.sender[1], state.sender[2] = name[0], name[1], name[2]
         buffer.size = buffer.polled_size = 0
-        datagram_order.reset_order(order, sequence)
+        datagram_order.reset_order(order, sequence, now_s)
     state.is_locked, state.arrival_time_s = True, now_s
     datagram_order.receive_payload(order, buffer, payload, sequence, now_s)
     return True
