@@ -13,6 +13,7 @@ at that time, so a later entry can replace its mechanism or its figures. The [ma
 - [Priority in the planner](priority-in-the-planner.md)
 - [Lowering the bill of real video](bill-levers.md)
 - [The bill of a running cluster](bill-drift.md)
+- [Minimum descriptors](minimum-descriptors.md)
 - [Leases](leases.md)
 - [Baselines that are hard to beat](baselines.md)
 - [Planning at ten times the size](planning-speed.md)

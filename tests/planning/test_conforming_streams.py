@@ -3,7 +3,7 @@
 import pytest
 
 from relaytree.model.reports import NodeReport
-from relaytree.model.sizing import Descriptor
+from relaytree.model.sizing import Descriptor, compute_declared_descriptor
 from tests.support.planning import EngineDriver, create_topology, create_trunk
 
 MEASURED = Descriptor(1000.0, 1000.0, 500.0)
@@ -11,7 +11,8 @@ MEASURED = Descriptor(1000.0, 1000.0, 500.0)
 
 def report_stream(driver, is_conforming):
     descriptors = {} if driver.engine.plan.get_descriptor(0) == MEASURED else {0: MEASURED}
-    fields = {"descriptors": descriptors, "conforming_channels": (0,) * is_conforming}
+    declared = compute_declared_descriptor(driver.engine.plan.topology.channels[0])
+    fields = {"descriptors": descriptors, "minimum_descriptors": {0: declared} if is_conforming else {}}
     driver.engine.handle_report(NodeReport(0, 0, driver.engine.plan.epoch, False, **fields))
     driver.settle()
 

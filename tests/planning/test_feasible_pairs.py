@@ -10,7 +10,7 @@ from tests.support.planning import EngineDriver, create_topology, create_trunk
 def test_variable_stream_within_its_declaration_is_served_where_that_fits(is_viewer_first: bool) -> None:
     driver = EngineDriver(create_topology([1], [create_trunk(0, 1, capacity_mbps=2)]), [(0, 1)] * is_viewer_first)
     driver.settle()
-    driver.engine.set_descriptors({0: Descriptor(1000.0, 1000.0, 500.0)}, conforming_channels=[0])
+    driver.engine.set_descriptors({0: Descriptor(1000.0, 1000.0, 500.0)}, {0: driver.engine.plan.get_descriptor(0)})
     driver.settle()
     driver.set_viewers([(0, 1)], 1, is_blocked=not is_viewer_first)
     assert driver.settle().served_pairs == {(0, 1)}

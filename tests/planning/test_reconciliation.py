@@ -64,7 +64,10 @@ def test_running_cluster_serves_every_demand_that_a_first_plan_serves(seed):
     assert not play_schedule(seed)
 
 
-@pytest.mark.parametrize(("size_factors", "is_ended"), [((0.9, 1.0), False), ((0.9, 1.0, *[0.9] * 20, 3.0, 3.0), True)])
+@pytest.mark.parametrize(
+    ("size_factors", "is_ended"),
+    [((0.9, 1.0), False), ((*[0.9] * 22, 3.0, 3.0), False), ((*[0.9] * 21, 3.0, 3.0, 3.0), True)],
+)
 def test_variable_picture_sizes_end_a_stream_only_if_its_traffic_outgrows_the_trunk(size_factors, is_ended):
     channels = [replace(create_channel(index, 4000), keyframe_ratio=1.0) for index in range(3)]
     cluster = start_cluster(create_topology([1], [create_trunk(0, 1, capacity_mbps=12.5)], channels))

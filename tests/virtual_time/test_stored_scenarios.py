@@ -11,7 +11,6 @@ from tests.support.virtual_time import play_stored_run
 SCENARIO_DIRECTORY = Path(__file__).parent / "scenarios"
 # The ID of each scenario's known issue, and the kinds of violation that it causes.
 OPEN_ISSUES = {
-    "variable-stream-on-thin-trunks": ("VT1", {Kind.INTERRUPTION, Kind.FEASIBLE_REFUSAL}),
     "relay-stop-beside-site-loss": ("VT3", {Kind.DELAY, Kind.KEYFRAME_DELAY, Kind.INTERRUPTION}),
     "origin-failover-beside-relay-faults": ("VT4", {Kind.INTERRUPTION, Kind.FEASIBLE_REFUSAL, Kind.SLOW_HEAL}),
     "cut-after-shared-stall": ("VT6", {Kind.GAP, Kind.INTERRUPTION, Kind.FEASIBLE_REFUSAL}),

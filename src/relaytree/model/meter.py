@@ -1,7 +1,8 @@
 """The slow meter: a stream's `Descriptor`, and when to publish a new one (sans-I/O).
 
 A periodic stream that conforms to its declaration keeps the declared descriptor. Any other stream gets exponential
-averages, which start from a prior for variable-bitrate video. journal/link-sizing.md has the calibration.
+averages, which start from a prior: the channel's earlier measurement, or else a guess for variable-bitrate video.
+A *minimum meter* has no such guess. journal/link-sizing.md has the calibration.
 
 A meter's state is `METER_FIELD_COUNT` floats. `record_frame` uses only scalar arithmetic and calls no other function
 of this module, so the origin runs it on a list and the simulator compiles it with numba for a row of an array.
@@ -28,6 +29,7 @@ _PRIOR_WEIGHT_S = 10.0
 _PRIOR_DECAY = 1 - _BIN_DURATION_S / (2 * _PRIOR_WEIGHT_S)
 _PRIOR_BURST_S = 0.8
 _PRIOR_VARIATION = 0.3
+_SETTLED_BIN_INDEX = 65 * 120  # An age at which `_SETTLING_FRACTION` next applies after half an hour.
 # A burst is this multiple of the 4-norm of the largest picture in each bin.
 _BURST_FACTOR = 2.1
 # A rise by `_RAISE_FRACTION` is published at once, and one by `_REFRESH_FRACTION` at the next refresh.
@@ -79,31 +81,70 @@ _VARIABLE_COUNT_DECAY, _MIN_VARIABLE_COUNT = 0.25, -3.0
     _VARIANCE_SUM,
     _BURST_POWER_SUM,
     _PRIOR_KBPS,
+    _PRIOR_BURST_RATIO,
+    _PRIOR_MIN_BURST_KBIT,
+    _PRIOR_DEVIATION_RATIO,
     _PEAK_BACKLOG_KBIT,
     _OUTLIER_TIMEOUT_S,
     _SURPLUS_TIMEOUT_S,
     _STEP_BINS,
     _RECENT_KBPS,
     _FIRST_BIN,
-) = range(28)
+) = range(31)
 METER_FIELD_COUNT = _FIRST_BIN + _BIN_COUNT
 
 
-class PrecautionaryDescriptor(Descriptor, frozen=True):
-    """The descriptor of a stream whose picture sizes vary, but whose traffic has not exceeded its declaration."""
+class EstimatedDescriptor(Descriptor, frozen=True):
+    """The descriptor of a variable stream. Where a link cannot grow to it, that of the minimum meter applies."""
+
+    minimum: Descriptor
+
+    def is_mostly_guessed(self) -> bool:
+        """Return whether `minimum` is lower than the two meters' thresholds for a rise can explain."""
+        factor, minimum = 1 + _RAISE_FRACTION, self.minimum
+        return self.burst_kbit > factor * minimum.burst_kbit or self.deviation_kbps > factor * minimum.deviation_kbps
 
 
-def create_meter(channel: Channel, descriptor: Descriptor | None = None) -> list[float]:
-    """Return the meter of a new stream. `descriptor` is the plan's, and defaults to the declared one."""
-    declared, meter = compute_declared_descriptor(channel), [0.0] * METER_FIELD_COUNT
+def create_meter(
+    channel: Channel, descriptor: Descriptor | None = None, declared: Descriptor | None = None
+) -> list[float]:
+    """Return the meter of a new stream. `descriptor` is the plan's, and `declared` replaces that of `channel`."""
+    declared, meter = declared or compute_declared_descriptor(channel), [0.0] * METER_FIELD_COUNT
     descriptor = descriptor or declared
     meter[:3] = descriptor.mean_kbps, descriptor.burst_kbit, descriptor.deviation_kbps
     meter[_DECLARED_KBPS], meter[_DECLARED_BURST_KBIT] = declared.mean_kbps, declared.burst_kbit
-    meter[_PRIOR_KBPS], meter[_DECLARED_PICTURE_KBIT] = declared.mean_kbps, declared.mean_kbps / channel.fps
-    meter[_RECENT_KBPS] = declared.mean_kbps
+    meter[_DECLARED_PICTURE_KBIT] = declared.mean_kbps / channel.fps
+    if descriptor.deviation_kbps:
+        _set_prior(meter, descriptor)
+    else:
+        mean_kbps = declared.mean_kbps
+        _set_prior(meter, Descriptor(mean_kbps, _PRIOR_BURST_S * mean_kbps, _PRIOR_VARIATION * mean_kbps))
+        meter[_PRIOR_MIN_BURST_KBIT] = declared.burst_kbit
     # The offset keeps the pictures of common frame rates off the boundaries of the bins.
     meter[_PRIOR_S], meter[_BIN_ELAPSED_S] = _PRIOR_WEIGHT_S, 0.001
     return meter
+
+
+def create_minimum_meter(channel: Channel, descriptor: Descriptor, declared: Descriptor | None = None) -> list[float]:
+    """Return a meter that rises above `descriptor` only by measurement. A measured one counts as a long history."""
+    meter = create_meter(channel, descriptor, declared)
+    _set_prior(meter, descriptor)
+    meter[_PRIOR_MIN_BURST_KBIT] = 0.0
+    if descriptor != (declared or compute_declared_descriptor(channel)):
+        meter[_VARIABLE_COUNT], meter[HAS_EXCEEDED_DECLARATION] = _VARIABLE_PICTURE_COUNT, 1.0
+        meter[_PRIOR_S], meter[_WEIGHT_S], meter[_BIN_INDEX] = 0.0, _TIME_CONSTANT_S, _SETTLED_BIN_INDEX
+        meter[_RATE_SUM] = _TIME_CONSTANT_S * descriptor.mean_kbps
+        meter[_VARIANCE_SUM] = _TIME_CONSTANT_S * descriptor.deviation_kbps**2
+        meter[_BURST_POWER_SUM] = _TIME_CONSTANT_S * (descriptor.burst_kbit / _BURST_FACTOR) ** 4
+        meter[_FIRST_BIN + 1 :] = [descriptor.mean_kbps * _BIN_DURATION_S] * (_BIN_COUNT - 1)
+        meter[_WINDOW_KBIT] = sum(meter[_FIRST_BIN:])
+    return meter
+
+
+def _set_prior(meter: list[float], prior: Descriptor) -> None:
+    meter[_PRIOR_KBPS] = meter[_RECENT_KBPS] = prior.mean_kbps
+    meter[_PRIOR_BURST_RATIO] = prior.burst_kbit / prior.mean_kbps
+    meter[_PRIOR_DEVIATION_RATIO] = prior.deviation_kbps / prior.mean_kbps
 
 
 def get_descriptor(meter: Sequence[float]) -> Descriptor:
@@ -192,13 +233,16 @@ def record_frame(meter: MutableSequence[float], size_kbit: float, interval_s: fl
             refresh_count = bin_index // _REFRESH_BIN_COUNT
             min_change = _REFRESH_FRACTION if refresh_count & (refresh_count - 1) else _SETTLING_FRACTION
 
+    if not is_variable and meter[DEVIATION_KBPS] and meter[_BIN_INDEX] < _BIN_COUNT:
+        return False  # The channel's previous stream was variable, and this one is too short to be called periodic.
     mean_kbps, burst_kbit, deviation_kbps = declared_kbps, declared_burst_kbit, 0.0
     if is_variable:
         prior_kbps, prior_s, weight_s = meter[_PRIOR_KBPS], meter[_PRIOR_S], meter[_PRIOR_S] + meter[_WEIGHT_S]
-        prior_burst_power = max(_PRIOR_BURST_S * prior_kbps, declared_burst_kbit) ** 4
+        prior_burst_power = max(meter[_PRIOR_BURST_RATIO] * prior_kbps, meter[_PRIOR_MIN_BURST_KBIT]) ** 4
+        prior_variance = (meter[_PRIOR_DEVIATION_RATIO] * prior_kbps) ** 2
         mean_kbps = max((meter[_RATE_SUM] + prior_s * prior_kbps) / weight_s, 1.0)
         burst_kbit = ((_BURST_FACTOR**4 * meter[_BURST_POWER_SUM] + prior_s * prior_burst_power) / weight_s + 1) ** 0.25
-        deviation_kbps = math.sqrt((meter[_VARIANCE_SUM] + prior_s * (_PRIOR_VARIATION * prior_kbps) ** 2) / weight_s)
+        deviation_kbps = math.sqrt((meter[_VARIANCE_SUM] + prior_s * prior_variance) / weight_s)
         # A stream may return to its declared rate at any time without being policed.
         deviation_kbps = max(deviation_kbps, (declared_kbps - mean_kbps) / PEAK_DEVIATION_COUNT)
         surge_kbit = meter[_PEAK_BACKLOG_KBIT] - max(burst_kbit, meter[BURST_KBIT])

@@ -71,8 +71,8 @@ class NodeReport(msgspec.Struct, omit_defaults=True, tag=True, gc=False):
     interrupted_channels: tuple[int, ...] = ()
     # Origins only: the descriptors that the meters have published, where they differ from the plan's.
     descriptors: dict[int, Descriptor] = {}
-    # Origins only: variable streams that still fit their declared descriptors, which apply if a link cannot grow.
-    conforming_channels: tuple[int, ...] = ()
+    # Origins only: the descriptors without the meters' guesses, which apply if a link cannot grow.
+    minimum_descriptors: dict[int, Descriptor] = {}
     # Origins only: the channels that have a working publisher, which may stand by.
     published_channels: list[int] = []
     # Origins only: the other channels whose publisher is connected, and has not been idle for long enough to be absent.

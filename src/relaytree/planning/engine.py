@@ -172,8 +172,9 @@ class PlanningEngine:
         if not state.nodes["is_edge"][node]:
             own_channels = set(np.flatnonzero(state.channels["origin"] == node).tolist())
             descriptors = {key: value for key, value in report.descriptors.items() if key in own_channels}
-            self._planner.descriptors.conforming_channels -= own_channels
-            self.set_descriptors(descriptors, list(own_channels.intersection(report.conforming_channels)))
+            minimums = {key: value for key, value in report.minimum_descriptors.items() if key in own_channels}
+            self._planner.descriptors.forget_minimums(own_channels)
+            self.set_descriptors(descriptors, minimums)
 
     def handle_acknowledgements(self, rows: NDArray[np.int64]) -> None:
         """Record (node, epoch, steered percent) rows: reports that, like each edge's previous one, say nothing else."""
@@ -249,9 +250,11 @@ class PlanningEngine:
             self._acknowledgements.crashed_nodes = nodes
             self._note_acknowledgement()
 
-    def set_descriptors(self, descriptors: dict[int, Descriptor], conforming_channels: Sequence[int] = ()) -> None:
+    def set_descriptors(
+        self, descriptors: dict[int, Descriptor], minimums: dict[int, Descriptor] | None = None
+    ) -> None:
         """Record what the origins' meters have published, by channel."""
-        if self._planner.descriptors.record_descriptors(descriptors, conforming_channels):
+        if self._planner.descriptors.record_descriptors(descriptors, minimums or {}):
             # A stream's first descriptor must reach its links before its second keyframe does.
             is_measured = all(self.plan.get_descriptor(channel).deviation_kbps for channel in descriptors)
             self._schedule.add_cause(Cause.DEMAND if is_measured else Cause.RATE)

@@ -143,6 +143,8 @@ class ChannelInput:
         publisher.meter.record_frame(len(payload) + self._unmetered_bytes, is_keyframe, is_picture_start, now_s)
         self._unmetered_bytes = 0
         is_published = self.is_published(publisher)
+        if is_keyframe and not is_published:
+            publisher.meter.reset_minimum(self._data_plane.plan.get_descriptor(self._channel))
         if publisher is self._selected and publisher.meter.descriptor is not self._descriptor:
             self._descriptor = publisher.meter.descriptor
             self.update_state(now_s)

@@ -2,7 +2,7 @@
 
 import math
 
-import msgspec
+from msgspec.structs import astuple, replace
 
 from relaytree.model import meter
 from relaytree.model.sizing import Descriptor, compute_declared_descriptor
@@ -15,6 +15,8 @@ from relaytree.node.ingest.mpegts import NULL_PACKET, Segment
 _MAX_RESTART_COUNT = 3
 _PADDED_RATE_MARGIN = 1.03
 _PADDED_BURST_FRAME_COUNT = 3.0  # Replaces `keyframe_ratio`, and is added again after each restart.
+# A padded stream starts at the rate of the channel's previous one, unless it is this much lower after this long.
+_INHERITED_RATE_FACTOR, _INHERITED_RATE_TIMEOUT_S = 0.9, 10.0
 _NULL_PACKET_PREFIX, _LAST_PACKET_OFFSET = NULL_PACKET[:3], -len(NULL_PACKET)
 
 
@@ -36,18 +38,25 @@ class StreamMeter:
     """`descriptor` is the one that the stream requires; it starts as the plan's."""
 
     __slots__ = (
-        "_address", "_channel", "_clock_reference_s", "_decoding_time_s", "_is_audio", "_restart_count", "_states",
-        "descriptor", "is_padded",
+        "_address", "_channel", "_clock_reference_s", "_declared", "_decoding_time_s", "_is_audio", "_planned",
+        "_rate_check_time_s", "_restart_count", "_states", "descriptor", "is_padded",
     )  # fmt: skip
 
     def __init__(self, channel: Channel, descriptor: Descriptor) -> None:
-        self.descriptor = descriptor
+        self.descriptor = self._planned = descriptor
+        self._declared, self._rate_check_time_s = compute_declared_descriptor(channel), math.inf
         self.is_padded = self._is_audio = False
         self._channel, self._restart_count = channel, 0
         self._states = stream_time.create_states(channel)
         self._states["meter"] = meter.create_meter(channel, descriptor)
+        self._states["minimum_meter"] = meter.create_minimum_meter(channel, descriptor)
         self._address: int = self._states.ctypes.data
         self._decoding_time_s = self._clock_reference_s = math.nan  # Of the next frame.
+
+    def reset_minimum(self, planned: Descriptor) -> None:
+        """For a publisher that stands by, so that its takeover requires no more than the plan has for the channel."""
+        self._states["minimum_meter"] = meter.create_minimum_meter(self._channel, planned, self._declared)
+        self._update_descriptor()
 
     def announce_segment(self, segment: Segment, now_s: float) -> None:
         """The next frame is `segment`."""
@@ -61,7 +70,11 @@ class StreamMeter:
     def record_padding(self, now_s: float) -> None:
         """The stream has MPEG-TS null packets, so its rate is constant however its pictures vary."""
         self.is_padded, self._states["padded_start_s"] = True, now_s + stream_time.CATCH_UP_DURATION_S
-        self._restart_meter(self._channel.bitrate_kbps)
+        if self._planned.deviation_kbps or self._planned == self._declared:
+            self._restart_meter(self._compute_padded_descriptor(0.0))
+        else:
+            self._restart_meter(self._planned)
+            self._rate_check_time_s = now_s + _INHERITED_RATE_TIMEOUT_S
 
     def record_frame(self, payload_size_bytes: int, is_keyframe: bool, is_picture_start: bool, now_s: float) -> None:
         """Measure a frame once its picture is complete."""
@@ -75,23 +88,42 @@ class StreamMeter:
             self._clock_reference_s,
             now_s,
         )
-        if not flags:
-            return
-        is_conforming = not (flags & stream_time.HAS_EXCEEDED or self.is_padded)
-        was_precautionary = type(self.descriptor) is meter.PrecautionaryDescriptor
-        if flags & stream_time.HAS_PUBLISHED or (was_precautionary and not is_conforming):
-            self.descriptor = meter.get_descriptor(self._states["meter"][0])
-            if is_conforming and self.descriptor.deviation_kbps:
-                self.descriptor = meter.PrecautionaryDescriptor(*msgspec.structs.astuple(self.descriptor))
+        if flags & stream_time.HAS_PUBLISHED:
+            self._update_descriptor()
         if flags & stream_time.HAS_PADDED_RATE and self._restart_count < _MAX_RESTART_COUNT:
-            state = self._states[0]
-            rate_kbps = float(state["padded_kbit"] / (state["paced_time_s"] - state["padded_start_s"]))
-            self._restart_meter(max(_PADDED_RATE_MARGIN * rate_kbps, self._channel.bitrate_kbps))
+            self._restart_meter(self._compute_padded_descriptor(self._take_padded_rate_kbps()))
             self._restart_count += 1
-            state["padded_start_s"], state["padded_kbit"] = state["paced_time_s"], 0.0
+        elif now_s >= self._rate_check_time_s:
+            self._rate_check_time_s, padded = math.inf, self._compute_padded_descriptor(self._take_padded_rate_kbps())
+            if padded.mean_kbps < _INHERITED_RATE_FACTOR * self._declared.mean_kbps:
+                self._restart_meter(padded)
 
-    def _restart_meter(self, bitrate_kbps: float) -> None:
+    def _update_descriptor(self) -> None:
+        descriptor, minimum_meter = meter.get_descriptor(self._states["meter"][0]), self._states["minimum_meter"][0]
+        if descriptor.deviation_kbps:
+            fields, minimum = astuple(descriptor), self._declared
+            if minimum_meter[meter.HAS_EXCEEDED_DECLARATION]:
+                minimum = Descriptor(*map(min, fields, astuple(meter.get_descriptor(minimum_meter))))
+            descriptor = meter.EstimatedDescriptor(
+                descriptor.mean_kbps, descriptor.burst_kbit, descriptor.deviation_kbps, minimum
+            )
+        if descriptor != self.descriptor:
+            self.descriptor = descriptor
+
+    def _take_padded_rate_kbps(self) -> float:
+        """Return the rate since the previous call."""
+        state = self._states[0]
+        size_kbit, duration_s = float(state["padded_kbit"]), float(state["paced_time_s"] - state["padded_start_s"])
+        state["padded_start_s"], state["padded_kbit"] = state["paced_time_s"], 0.0
+        return size_kbit / duration_s if duration_s > 0 else self._declared.mean_kbps
+
+    def _compute_padded_descriptor(self, rate_kbps: float) -> Descriptor:
+        bitrate_kbps = max(_PADDED_RATE_MARGIN * rate_kbps, self._channel.bitrate_kbps)
         ratio = _PADDED_BURST_FRAME_COUNT * (1 + self._restart_count)
-        channel = msgspec.structs.replace(self._channel, bitrate_kbps=bitrate_kbps, keyframe_ratio=ratio)
-        self.descriptor = compute_declared_descriptor(channel)
-        self._states["meter"], self._states["arrival_time_s"] = meter.create_meter(channel), math.nan
+        return compute_declared_descriptor(replace(self._channel, bitrate_kbps=bitrate_kbps, keyframe_ratio=ratio))
+
+    def _restart_meter(self, declared: Descriptor) -> None:
+        self.descriptor = self._declared = declared
+        self._rate_check_time_s, self._states["arrival_time_s"] = math.inf, math.nan
+        self._states["meter"] = meter.create_meter(self._channel, declared, declared)
+        self._states["minimum_meter"] = meter.create_minimum_meter(self._channel, declared, declared)

@@ -36,12 +36,13 @@ _MAX_PICTURE_FRAME_COUNT = 50
 _MIN_CLOCK_STALL_S, _MIN_CLOCK_LAG_S = 0.3, 1.0
 
 # The flags that `record_frame` returns.
-HAS_PUBLISHED, HAS_EXCEEDED, HAS_PADDED_RATE = 1, 2, 4
+HAS_PUBLISHED, HAS_PADDED_RATE = 1, 2
 
 # NaN stands for an unknown time or interval.
 _STATE_DTYPE = np.dtype(
     [
         ("meter", "f8", meter.METER_FIELD_COUNT),
+        ("minimum_meter", "f8", meter.METER_FIELD_COUNT),
         ("frame_interval_s", "f8"),
         ("keyframe_interval_s", "f8"),
         ("mean_picture_kbit", "f8"),
@@ -71,11 +72,11 @@ _STATE_DTYPE = np.dtype(
     align=True,
 )
 
-_record_picture = compile_function(meter.record_frame)
+_record_meter_frame = compile_function(meter.record_frame)
 
 
 def create_states(channel: Channel) -> NDArray[np.void]:
-    """Return an array of one state, whose `meter` the caller sets."""
+    """Return an array of one state, whose meters the caller sets."""
     states = np.zeros(1, _STATE_DTYPE)
     states["frame_interval_s"] = 1 / channel.fps
     states["keyframe_interval_s"] = channel.frames_per_keyframe / channel.fps
@@ -142,6 +143,15 @@ def _advance_stream_time(state: Any, is_keyframe: bool, now_s: float) -> float:
 
 
 @compile_function
+def _record_picture(state: Any, size_kbit: float, interval_s: float, is_keyframe: bool) -> bool:
+    """Return whether a meter has published a descriptor, or the stream has begun to exceed its declaration."""
+    had_exceeded = state.minimum_meter[HAS_EXCEEDED_DECLARATION]
+    is_published = _record_meter_frame(state.meter, size_kbit, interval_s, is_keyframe)
+    is_published |= _record_meter_frame(state.minimum_meter, size_kbit, interval_s, is_keyframe)
+    return bool(is_published or state.minimum_meter[HAS_EXCEEDED_DECLARATION] != had_exceeded)
+
+
+@compile_function
 def _measure_picture(state: Any) -> int:
     size_kbit, is_published, flags = 0.0, False, 0
     for index in range(state.frame_count):
@@ -151,17 +161,17 @@ def _measure_picture(state: Any) -> int:
     if state.paced_surplus_kbit <= 0 and state.padded_start_s == math.inf:
         is_large_keyframe = state.is_keyframe and size_kbit > state.mean_picture_kbit
         interval_s = _advance_stream_time(state, is_large_keyframe, state.first_arrival_time_s)
-        is_published = _record_picture(state.meter, size_kbit, interval_s, state.is_keyframe or state.is_audio)
+        is_published = _record_picture(state, size_kbit, interval_s, state.is_keyframe or state.is_audio)
     else:
         for index in range(state.frame_count):
             size_kbit, state.paced_time_s = state.frames[index, 0], state.frames[index, 1]
             interval_s = _advance_paced_time(state, size_kbit, state.paced_time_s)
             # As keyframes, because the meter does not compare the sizes of those.
-            is_published |= _record_picture(state.meter, size_kbit, interval_s, bool(state.frame_count))
+            is_published |= _record_picture(state, size_kbit, interval_s, bool(state.frame_count))
             state.padded_kbit += size_kbit * (state.paced_time_s > state.padded_start_s)
         if state.meter[DEVIATION_KBPS] and state.paced_time_s - state.padded_start_s > RATE_WINDOW_S:
             flags = HAS_PADDED_RATE
-    return flags | HAS_PUBLISHED * is_published | HAS_EXCEEDED * int(state.meter[HAS_EXCEEDED_DECLARATION])
+    return flags | HAS_PUBLISHED * is_published
 
 
 @compile_function

@@ -1,6 +1,6 @@
 """Adopts the descriptors that the origins' meters publish."""
 
-from collections.abc import Collection, Mapping
+from collections.abc import Mapping, Set
 
 import numpy as np
 from numpy.typing import NDArray
@@ -51,45 +51,70 @@ class ChannelDescriptors:
         self._network, self._demand, self._editor, self._router = network, demand, editor, router
         self.adopted = adopted  # Replaced, never modified, because plans share it.
         self.pending: dict[int, Descriptor] = {}
-        self.conforming_channels: set[int] = set()  # From `NodeReport.conforming_channels`.
+        self._minimums: dict[int, Descriptor] = {}  # From `NodeReport.minimum_descriptors`.
         self._unserved_counts: dict[int, int] = {}  # By channel, after its latest trial of the declared descriptor.
 
-    def record_descriptors(self, descriptors: Mapping[int, Descriptor], conforming_channels: Collection[int]) -> bool:
+    def forget_minimums(self, channels: Set[int]) -> None:
+        self._minimums = {channel: each for channel, each in self._minimums.items() if channel not in channels}
+
+    def record_descriptors(self, descriptors: Mapping[int, Descriptor], minimums: Mapping[int, Descriptor]) -> bool:
         """Keep the valid descriptors that are new for `adopt_pending`, and return whether any is pending."""
-        self.conforming_channels = (self.conforming_channels - descriptors.keys()).union(conforming_channels)
+        self.forget_minimums(descriptors.keys())
+        self._minimums |= {channel: minimum for channel, minimum in minimums.items() if _is_valid(minimum)}
         for channel, descriptor in descriptors.items():
-            is_valid = 0 < descriptor.mean_kbps < _MAX_VALUE and 0 < descriptor.burst_kbit < _MAX_VALUE
             if self.adopted.get(channel) == descriptor:
                 self.pending.pop(channel, None)
-            elif is_valid and 0 <= descriptor.deviation_kbps < _MAX_VALUE:
+            elif _is_valid(descriptor):
                 self.pending[channel] = descriptor
         return bool(self.pending)
 
     def adopt_pending(self) -> None:
         """Resize the channels' links. Edges behind a link that cannot grow get another route, or lose the channel.
 
-        A channel that conforms to its declaration keeps the declared descriptor instead.
+        No guess causes such a loss: first the channels that would lose get their minimum descriptors, then the other
+        pending ones, and then those whose guesses are adopted.
         """
         network, descriptors, self.pending = self._network, self.pending, {}
         while descriptors:
-            channels, old_descriptors = np.array(list(descriptors)), self.adopted
-            is_optional = np.isin(channels, list(self.conforming_channels))
-            is_optional &= network.state.channels["variance"][channels] == 0
-            if not is_optional.any():
+            minimums = {
+                channel: minimum
+                for channel, minimum in self._minimums.items()
+                if minimum != (descriptors.get(channel) or self._get_adopted(channel))
+            }
+            if not minimums:
                 self._adopt_descriptors(descriptors)
                 return
+            channels, old_descriptors = np.array(list(descriptors)), self.adopted
             snapshot, was_served = network.create_snapshot(channels), self._check_served(channels)
             self._adopt_descriptors(descriptors)
-            has_loss = np.asarray((was_served & ~self._check_served(channels)).any(axis=1))
-            if not has_loss.any():
+            losing_channels = channels[(was_served & ~self._check_served(channels)).any(axis=1)].tolist()
+            if not losing_channels:
                 return
             network.restore_snapshot(snapshot)
-            is_omitted, self.adopted = is_optional & (has_loss | ~has_loss[is_optional].any()), old_descriptors
-            descriptors = {channel: descriptors[channel] for channel in channels[~is_omitted].tolist()}
+            self.adopted = old_descriptors
+            if not (selected := (minimums.keys() & losing_channels) or (minimums.keys() & descriptors.keys())):
+                self._lower_guesses(minimums, losing_channels)
+                self._adopt_descriptors(descriptors)
+                return
+            descriptors = descriptors | {channel: minimums[channel] for channel in selected}
+            descriptors = {channel: each for channel, each in descriptors.items() if each != self._get_adopted(channel)}
+
+    def _lower_guesses(self, minimums: dict[int, Descriptor], losing_channels: list[int]) -> None:
+        """Adopt those of `minimums` that free capacity in a site of `losing_channels`. Later reports undo that."""
+        state, channels = self._network.state, np.array(list(minimums))
+        sites = state.nodes["site"][np.nonzero(state.flags[losing_channels] & ACTIVE)[1]]
+        is_near = (state.flags[np.ix_(channels, np.isin(state.nodes["site"], sites))] & ACTIVE).any(axis=1)
+        is_near |= np.isin(state.channels["origin"][channels], state.channels["origin"][losing_channels])
+        if is_near.any():
+            self._adopt_descriptors({channel: minimums[channel] for channel in channels[is_near].tolist()})
+
+    def _get_adopted(self, channel: int) -> Descriptor:
+        return self.adopted.get(channel) or compute_declared_descriptor(self._network.topology.channels[channel])
 
     def restore_declarations(self, is_retry_due: bool) -> None:
         """Return each conforming channel to its declared descriptor if that serves more of its pairs."""
-        network, channels = self._network, np.array(sorted(self.conforming_channels), np.intp)
+        network = self._network
+        channels = np.array(sorted(key for key, each in self._minimums.items() if not each.deviation_kbps), np.intp)
         records = network.state.channels[channels]
         counts = dict(
             zip(channels.tolist(), (records["unserved_count"] * (records["variance"] > 0)).tolist(), strict=True)
@@ -98,10 +123,8 @@ class ChannelDescriptors:
         channels = np.array([each for each, count in counts.items() if count > old_counts.get(each, 0)], np.intp)
         while len(channels):
             snapshot, old_descriptors = network.create_snapshot(channels), self.adopted
-            was_served, definitions = self._check_served(channels), network.topology.channels
-            self._adopt_descriptors(
-                {each: compute_declared_descriptor(definitions[each]) for each in channels.tolist()}
-            )
+            was_served = self._check_served(channels)
+            self._adopt_descriptors({channel: self._minimums[channel] for channel in channels.tolist()})
             has_gain = self._check_served(channels).sum(axis=1) > was_served.sum(axis=1)
             if has_gain.all():
                 return
@@ -143,6 +166,11 @@ class ChannelDescriptors:
         self._router.serve_channels(channels[state.channels["unserved_count"][channels] > 0])
         state.flags[channels] |= new_flags
         self._editor.admit_channels(channels[new_flags.any(axis=1)])
+
+
+def _is_valid(descriptor: Descriptor) -> bool:
+    is_valid = 0 < descriptor.mean_kbps < _MAX_VALUE and 0 < descriptor.burst_kbit < _MAX_VALUE
+    return is_valid and 0 <= descriptor.deviation_kbps < _MAX_VALUE
 
 
 def _compute_peak_rates_kbps(channels: Records) -> NDArray[np.float64]:

@@ -6,7 +6,7 @@ from dataclasses import dataclass, field
 
 import msgspec
 
-from relaytree.model.meter import PrecautionaryDescriptor
+from relaytree.model.meter import EstimatedDescriptor
 from relaytree.model.node_plan import NodeUpdate, StaleIndexes
 from relaytree.model.origin_assignment import EPOCH_SHIFT
 from relaytree.model.records import KEYFRAME_FLAG, MAX_FRAME_SIZE_BYTES
@@ -241,11 +241,13 @@ class Origin:
         connected_channels = {index for index, stream in self._streams.items() if stream.channel.stream.has_publisher}
         report.stalled_channels = tuple(sorted(connected_channels.difference(report.published_channels)))
         for index, measured in self._descriptors.items():
+            if not plan.can_publish(index):
+                continue
             descriptor = Descriptor(measured.mean_kbps, measured.burst_kbit, measured.deviation_kbps)
-            if descriptor != plan.get_descriptor(index) and plan.can_publish(index):
+            if is_new := descriptor != plan.get_descriptor(index):
                 report.descriptors[index] = descriptor
-            if isinstance(measured, PrecautionaryDescriptor) and plan.can_publish(index):
-                report.conforming_channels += (index,)
+            if isinstance(measured, EstimatedDescriptor) and (is_new or measured.is_mostly_guessed()):
+                report.minimum_descriptors[index] = measured.minimum
 
     def handle_own_stall(self, stall_s: float) -> None:
         now_s = self._node.clock()
