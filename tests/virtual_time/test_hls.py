@@ -22,6 +22,7 @@ from tests.support.hls.clients import (
     check_recordings,
     fetch,
     follow_playlist,
+    list_segment_numbers,
     open_session,
     parse_playlist,
 )
@@ -478,3 +479,66 @@ def test_two_edges_of_a_session_share_its_rate_limit(tmp_path, clip_path):
     recordings = simulate(tmp_path, 10, share_session, clip_path)
     assert 60 < 2 * sum(len(recording.media) for recording in recordings) <= 30 + 1.5 * 30 + 20
     assert {status for recording in recordings for _, status in recording.errors} == {429}
+
+
+async def end_publication(session, clip_path):
+    publisher = session.publish(clip_path)
+    await asyncio.sleep(WARM_UP_S)
+    url, _ = await session.open_session("edge-1")
+    recordings = [session.follow(url), session.follow(urljoin(url, "segments.m3u8"), is_low_latency=False)]
+    await publisher
+    end_time_s = time.monotonic()
+    await asyncio.sleep(18)
+    return recordings, end_time_s, await fetch(session.http, url)
+
+
+def test_last_pictures_of_a_publication_are_listed_and_its_playlist_then_expires(tmp_path):
+    clip_path = sources.encode_clip(tmp_path / "clip.ts", 12.5)
+    recordings, end_time_s, (status, body) = simulate(tmp_path, 10, end_publication, clip_path)
+    check_recordings(*recordings)
+    stream = b"".join(frame.payload for frame in sources.split_clip(clip_path))
+    assert all(stream.endswith(join_media(recording)) for recording in recordings)
+    assert recordings[0].playlists[-1][0] < end_time_s + 0.1
+    assert end_time_s + 14.5 < recordings[1].errors[0][0]
+    assert (status, msgspec.json.decode(body)["reason"]) == (503, "no_publisher")
+
+
+async def wait_for_short_publication(session, clip_path):
+    session.publish(clip_path)
+    await asyncio.sleep(1)
+    start_time_s, answer = (
+        time.monotonic(),
+        await fetch(session.http, sources.get_index_url(session.cluster, "edge-1", "news")),
+    )
+    return time.monotonic() - start_time_s, *answer
+
+
+def test_waiting_request_is_refused_when_the_publisher_leaves(tmp_path):
+    duration_s, status, body = simulate(
+        tmp_path, 6, wait_for_short_publication, sources.encode_clip(tmp_path / "clip.ts", 3)
+    )
+    assert (status, msgspec.json.decode(body)["reason"]) == (503, "no_publisher") and duration_s < 4.5
+
+
+async def read_like_ffmpeg(session, clip_path):
+    """Fetch a segment in each target duration, from three before the end. Skip those that are no longer listed."""
+    for origin in "origin-1", "origin-2":
+        session.publish(clip_path, origin=origin)
+    await asyncio.sleep(WARM_UP_S)
+    url = urljoin((await session.open_session("edge-1"))[0], "segments.m3u8")
+    recording, indexes = session.follow((await session.open_session("edge-1"))[0], is_low_latency=False), []
+    for count in range(11):
+        if count == 2:
+            session.tasks.append(asyncio.create_task(session.injector.terminate_process("node:origin-1")))
+        listed = list_segment_numbers(parse_playlist((await fetch(session.http, url))[1].decode()))
+        if index := min((key for key in listed if key > indexes[-1]), default=None) if indexes else max(listed) - 2:
+            assert (await fetch(session.http, urljoin(url, f"{index}.ts")))[0] == 200
+            indexes.append(index)
+        await asyncio.sleep(2)
+    return indexes, sorted(int(name.removesuffix(".ts")) for name in recording.media)
+
+
+def test_real_time_player_skips_no_segment_at_a_switchover(tmp_path, clip_path):
+    indexes, all_indexes = simulate(tmp_path, 35, read_like_ffmpeg, clip_path)
+    assert indexes == [index for index in all_indexes if indexes[0] <= index <= indexes[-1]]
+    assert len(indexes) >= 10 and indexes[-1] > indexes[0] + 20

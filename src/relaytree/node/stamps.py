@@ -14,6 +14,7 @@ STAMPED_FLAG = STAMPED_KIND << 8  # In the `flags` of `DataPlane.publish_frame`.
 # A segment of 2 s has ten short parts, or five long ones, at 25, 29.97, 30, 50, 59.94 and 60 frames/s.
 # Radio and slow video need the long ones: ffmpeg puts up to 0.35 s of audio into one PES packet.
 SHORT_PART_TARGET_US, LONG_PART_TARGET_US = 210_000, 410_000
+MAX_SEGMENT_EXCESS_S = 0.49  # A duration, rounded to an integer, must not exceed the target duration.
 MIN_SEGMENT_COUNT = 3  # Chromium's player rejects a shorter live playlist.
 KEYFRAME_START_BYTES = 10 * 188  # Its tables and parameter sets, which a playlist needs before the media.
 PAYLOAD_OFFSET = RECORD_OFFSET + RECORD_HEADER.size

@@ -81,8 +81,8 @@ def create_packager():
     return packager
 
 
-def read_resource(packager, name):
-    content = packager.find_content(parse_request(name))
+def read_resource(packager, name, player_position=(0, False)):
+    content = packager.find_content(parse_request(name, player_position))
     return content and b"".join(content.chunks)
 
 

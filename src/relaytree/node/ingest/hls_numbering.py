@@ -15,12 +15,18 @@ from typing import NamedTuple
 from relaytree.model.node_plan import NodePlan
 from relaytree.node.ingest.audio_headers import AudioTracker
 from relaytree.node.ingest.media_description import MediaDescription, describe_keyframe
-from relaytree.node.stamps import LONG_PART_TARGET_US, SHORT_PART_TARGET_US, Rendition, Stamp, encode_stamp
+from relaytree.node.stamps import (
+    LONG_PART_TARGET_US,
+    MAX_SEGMENT_EXCESS_S,
+    SHORT_PART_TARGET_US,
+    Rendition,
+    Stamp,
+    encode_stamp,
+)
 
 # Counting half seconds from 2023 keeps the numbers below 2^31 until 2057. Some players hold them in 32 bits.
 _COUNTER_START_US, _COUNTER_INTERVAL_US = 1_672_531_200_000_000, 500_000
 _MIN_TARGET_DURATION_S, _MAX_TARGET_DURATION_S = 2, 6
-_MAX_EXCESS_S = 0.49  # A duration, rounded to an integer, must not exceed the target duration.
 _MIN_SHORT_PART_FPS = 14
 _TIMESTAMP_PERIOD_S = 2**33 / 90_000
 _MIN_JUMP_S = 1.0  # A longer step between two timestamps is a discontinuity, unless pictures are that rare.
@@ -60,7 +66,7 @@ class _Timeline:
         if position_s <= max(newest.position_s, self.skipped_keyframe[0]) + _ALIGNMENT_TOLERANCE_S:
             return
         lead_s = position_s - newest.position_s
-        count = math.ceil(lead_s / (target_duration_s + _MAX_EXCESS_S))
+        count = math.ceil(lead_s / (target_duration_s + MAX_SEGMENT_EXCESS_S))
         for number in range(1, count + 1):
             boundary_s = newest.position_s + lead_s * number / count
             self.boundaries.append(_Boundary(newest.segment_index + number, boundary_s, is_keyframe))
@@ -102,6 +108,10 @@ class SegmentNumbering:
     def interrupt(self) -> None:
         """Begin a discontinuity with the next picture."""
         self._publisher = None
+
+    def end_segment(self) -> None:
+        """Edges end the open segment when the publisher is absent. So its next picture, of any type, begins another."""
+        self._max_step_s = -math.inf
 
     def stamp_picture(
         self, publisher: object, payload: bytes, is_keyframe: bool, timestamp_s: float, time_us: int, total_bytes: int
@@ -196,7 +206,7 @@ class SegmentNumbering:
 
     def _get_max_duration_s(self) -> float:
         """If keyframes are too rare anyway, equal segments make each of them begin one."""
-        max_duration_s = self._target_duration_s + _MAX_EXCESS_S
+        max_duration_s = self._target_duration_s + MAX_SEGMENT_EXCESS_S
         is_gop_too_long = self._keyframe_intervals_s[-1] > max_duration_s or not self._is_independent
         return self._target_duration_s + _ROUNDING_TOLERANCE_S if is_gop_too_long else max_duration_s
 

@@ -186,7 +186,7 @@ def test_history_lets_an_edge_start_at_any_keyframe(gop):
     assert take_section(bytearray(history.encode_history(len(frames) - 25 * (10 if gop <= 50 else 22)))) == ([], 0)
 
 
-@pytest.mark.parametrize(("max_bytes", "expected_count"), [(window.MAX_WINDOW_BYTES, 6), (400_000, 4)])
+@pytest.mark.parametrize(("max_bytes", "expected_count"), [(window.MAX_WINDOW_BYTES, 9), (400_000, 4)])
 def test_retention_is_bounded_by_time_and_by_size(monkeypatch, max_bytes, expected_count):
     monkeypatch.setattr(window, "MAX_WINDOW_BYTES", max_bytes)
     packager = create_packager()
@@ -214,3 +214,70 @@ def test_exception_in_a_window_fails_hls_until_the_next_segment(monkeypatch):
     with pytest.raises(HttpError, match=r"503 packaging_failed.*ZeroDivisionError"):
         read_resource(packager, "media.m3u8")
     assert packager.is_startable
+
+
+def read_playlist(packager, name="segments.m3u8", player_position=(0, False)):
+    return parse_playlist(read_resource(packager, name, player_position).decode())
+
+
+def list_media_names(playlist):
+    return [segment.uri for segment in playlist.segments if segment.uri and not segment.gap_tag]
+
+
+@pytest.mark.parametrize("picture_count", [399, 401, 407])
+@pytest.mark.parametrize("is_same_publisher", [False, True])
+def test_end_of_a_publication_lists_the_same_last_pictures_as_a_later_discontinuity(picture_count, is_same_publisher):
+    origin, pictures, ended, unaware = Origin(), list_pictures(24), create_packager(), create_packager()
+    origin.publish_all(pictures[:picture_count])
+    origin.numberings[0].end_segment()
+    origin.publishers[0] = origin.publishers[0] if is_same_publisher else object()
+    frames = origin.publish_all(pictures[picture_count:] if is_same_publisher else list_pictures(8))
+    for index, frame in enumerate(frames):
+        if index == picture_count:
+            ended.end_publication(0.0)
+            last_name = list_media_names(read_playlist(ended))[-1]
+            assert int.from_bytes(read_resource(ended, last_name)[-4:]) == picture_count - 1
+            assert not ended.is_startable
+        ended.write_frame(frame)
+        unaware.write_frame(frame)
+        if index >= picture_count:
+            assert read_resource(ended, "media.m3u8") == read_resource(unaware, "media.m3u8")
+    for name in last_name, *list_media_names(read_playlist(ended)):
+        assert read_resource(ended, name) == read_resource(unaware, name)
+    assert ended.is_startable
+
+
+def test_publication_that_ended_long_ago_is_not_listed_with_the_next():
+    origin, packager = Origin(), create_packager()
+    for frame in origin.publish_all(list_pictures(14)):
+        packager.write_frame(frame)
+    packager.end_publication(0.0)
+    old_names, origin.publishers[0] = list_media_names(read_playlist(packager)), object()
+    for index, picture in enumerate(list_pictures(7)):
+        origin.publish(picture, 60 + index / 25)
+        packager.write_frame(origin.frames[0][-1])
+        assert packager.is_startable == (index >= 150)
+    assert not set(old_names) & set(list_media_names(read_playlist(packager)))
+
+
+def test_former_origin_is_listed_until_the_player_has_its_last_segment():
+    packager, successor = create_packager(), Origin()
+    for frame in Origin().publish_all(list_pictures(14.4)):
+        packager.write_frame(frame)
+    first_index = read_playlist(packager).media_sequence
+    for index, picture in enumerate(list_pictures(12)):
+        successor.publish(picture, 3600 + index / 25)
+        packager.write_frame(successor.frames[0][-1])
+        if index == 190:
+            positions = [(first_index + 1, False), (first_index + 4, True), (first_index + 4, False), (0, False)]
+            numbers = [read_playlist(packager, player_position=position).media_sequence for position in positions]
+            assert [number == first_index for number in numbers] == [True, True, False, False]
+    assert read_playlist(packager, player_position=(first_index + 1, False)).media_sequence > first_index + 1000
+    assert all(read_resource(packager, f"{first_index + offset}.ts") for offset in range(5))
+
+
+def test_one_freeze_of_the_source_changes_neither_the_parts_nor_the_target_duration():
+    pictures = [picture for index, picture in enumerate(list_pictures(30)) if not 293 <= index < 315]
+    recording = record_edge(Origin().publish_all(pictures))
+    check_recordings(recording)
+    assert all("#EXT-X-PART:" in text and "TARGETDURATION:2\n" in text for _, text in recording.playlists)

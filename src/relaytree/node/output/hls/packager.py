@@ -17,12 +17,17 @@ from relaytree.node.core.wire import FRAME_ROUTING_HEADER
 from relaytree.node.interface import RECORD_OFFSET, Buffer, HistoryOutline
 from relaytree.node.output.hls import resumption
 from relaytree.node.output.hls.fmp4 import Fmp4Converter
-from relaytree.node.output.hls.playlists import PlaylistFormat, render_media_playlist
-from relaytree.node.output.hls.window import SegmentWindow, can_start_window
+from relaytree.node.output.hls.playlists import PlaylistFormat, lists_later_media, render_media_playlist
+from relaytree.node.output.hls.window import MAX_WINDOW_BYTES, SegmentWindow, can_start_window
 from relaytree.node.stamps import MIN_SEGMENT_COUNT, PAYLOAD_OFFSET, Rendition, split_frame
+from relaytree.node.workers.hls_messages import NO_POSITION, PlayerPosition
 from relaytree.runtime.http import HttpError, parse_integer
 
 WHOLE_SEGMENT = 1 << 32  # A part index above every real one.
+# While the feed repairs a failure or has no publisher, a playlist that does not block stays available for this long.
+# Most players exit at an error, but wait for an unchanged playlist.
+STALE_PLAYLIST_DURATION_S = 15.0
+_MAX_FORMER_WINDOW_COUNT = 3
 _MAX_SEGMENT_LEAD = 2  # A blocking reload may ask for this many segments beyond the last one.
 # Without leading zeros, so that no other spelling bypasses a worker's cache.
 _MEDIA_NAME = re.compile(r"(0|[1-9]\d{0,11})(?:\.(0|[1-9]\d{0,3}))?\.(ts|m4s)", re.ASCII)
@@ -40,6 +45,7 @@ class PlaylistRequest(NamedTuple):
     position: tuple[int, int] | None  # The segment index and the part index for which it blocks.
     other_edge: int | None  # The playlist reports its last part for that edge; see `resumption`.
     is_resumption: bool = False  # The player has the parts before `position` from its other edge.
+    player_position: PlayerPosition = NO_POSITION  # If it does not block.
 
 
 class MediaRequest(NamedTuple):
@@ -61,7 +67,7 @@ class Content(NamedTuple):
     last_position: tuple[int, int] | None = None  # Of a playlist with parts.
 
 
-def parse_request(resource: str) -> Request:
+def parse_request(resource: str, player_position: PlayerPosition = NO_POSITION) -> Request:
     """`resource` is the last segment of a path, with the query of a playlist."""
     if match := _MEDIA_NAME.fullmatch(resource):
         return MediaRequest(int(match[1]), WHOLE_SEGMENT if match[2] is None else int(match[2]), match[3] == "m4s")
@@ -79,7 +85,7 @@ def parse_request(resource: str) -> Request:
     if segment_index is None:
         if part_index is not None:
             raise InputError("_HLS_part is given without _HLS_msn")
-        return PlaylistRequest(playlist_format, None, other_edge)
+        return PlaylistRequest(playlist_format, None, other_edge, player_position=player_position)
     if part_index is None:
         return PlaylistRequest(playlist_format, (segment_index, WHOLE_SEGMENT), other_edge)
     if other_edge is not None and (last_index := resumption.decode_part_index(part_index)) is not None:
@@ -90,8 +96,9 @@ def parse_request(resource: str) -> Request:
 class Packager:
     """The feed's `Sink` for all HLS sessions of a channel. `handle_change` is called when an answer may have changed.
 
-    When the numbers do not continue, as after a change of origin, a new window replaces the former one. Playlists that
-    do not block show the former window until the new one has a segment, so that players get its last segment too.
+    When the numbers do not continue, as after a change of origin, a new window replaces the former one. No playlist can
+    list both. So one that does not block shows the former window until the new one has a segment, and then until the
+    session has fetched the former one's last segment. `handle_keepalive` is called while the feed has no further frame.
 
     `request_history` gets the sequence number of the first frame. Nothing is served until `add_outline`.
 
@@ -105,6 +112,7 @@ class Packager:
         list_other_renditions: Callable[[], list[str]],
         request_history: Callable[[int], None],
     ) -> None:
+        self.handle_keepalive: Callable[[], None] = lambda: None
         self.renditions: tuple[Rendition, ...] = ()
         self.failure: Refusal | None = None  # From the end of the feed's stream until the next one starts.
         self.fault: Refusal | None = None  # From an exception until the next window has a segment.
@@ -114,7 +122,7 @@ class Packager:
         self._early_frames: list[Buffer | None] | None = []  # Until `add_outline`. None stands for a gap.
         self._handle_change, self._list_other_renditions = handle_change, list_other_renditions
         self._window: SegmentWindow | None = None
-        self._former_window: SegmentWindow | None = None
+        self._former_windows: list[SegmentWindow] = []  # Oldest first.
         self._last_frame: Buffer | None = None
         self._is_resuming = False  # The next frame may be a later keyframe, without a gap marker before it.
         self._playlists: dict[PlaylistFormat, bytes] = {}  # Of `_window`.
@@ -123,12 +131,12 @@ class Packager:
 
     @property
     def target_duration_s(self) -> int | None:
-        return None if (window := self._window or self._former_window) is None else window.target_duration_s
+        return next((window.target_duration_s for window in self._list_windows()), None)
 
     @property
     def is_startable(self) -> bool:
         """Whether every player can start with the present playlist."""
-        if self._window is None or self._window.count_complete_segments() < MIN_SEGMENT_COUNT:
+        if self._window is None or self._window.count_live_segments() < MIN_SEGMENT_COUNT:
             return False
         return self._is_history_timely or not self._window.segments[-1 - MIN_SEGMENT_COUNT].is_pending
 
@@ -136,8 +144,11 @@ class Packager:
     def is_startable_with_parts(self) -> bool:
         """Whether a low-latency player can start. It rarely needs a segment that is pending, and then waits for it."""
         window = self._window
-        is_outlined = window is not None and window.has_parts and window.count_complete_segments() >= MIN_SEGMENT_COUNT
+        is_outlined = window is not None and window.has_parts and window.count_live_segments() >= MIN_SEGMENT_COUNT
         return self.is_startable or (is_outlined and not self.is_history_late)
+
+    def is_former_segment(self, segment_index: int) -> bool:
+        return any(window.get_segment(segment_index) for window in self._former_windows)
 
     def has_other_format(self) -> bool:
         """Return whether the latest frame shows that the publisher sends no MPEG-TS."""
@@ -170,7 +181,7 @@ class Packager:
         self._is_history_timely |= not self.is_history_late
         with self._discard_windows_on_exception():
             complete._window.close()
-            for window in filter(None, (self._window, self._former_window)):
+            for window in self._list_windows():
                 window.complete_segments(complete._window)
         self._handle_change()
 
@@ -196,6 +207,15 @@ class Packager:
     def write_keepalive(self) -> None:
         self.failure = None
         self._copy_frames()
+        self.handle_keepalive()
+
+    def end_publication(self, silence_s: float) -> None:
+        """List the last frames of a publisher that is absent. The latest part was listed `silence_s` ago."""
+        if self._early_frames is None and self._window is not None and not self._window.is_closed:
+            with self._discard_windows_on_exception():
+                self._window.close(silence_s)
+            self._playlists = {}
+            self._handle_change()
 
     def write_lateness(self, lateness: LatePayload) -> None:
         """A playlist has no such tag. Its dates show the lateness."""
@@ -222,16 +242,39 @@ class Packager:
     def _find_resource(self, request: Request) -> Content | None:
         if isinstance(request, PlaylistRequest):
             return self._find_playlist(request)
-        windows = [window for window in (self._window, self._former_window) if window is not None]
+        windows = self._list_windows()
         if isinstance(request, MediaRequest):
             return self._find_media(windows, *request)
         initialization = self._fmp4_converter.find_initialization(windows, request.name)
         return None if initialization is None else Content([initialization])
 
+    def _list_windows(self) -> list[SegmentWindow]:
+        """Newest first."""
+        return [window for window in (self._window, *reversed(self._former_windows)) if window is not None]
+
+    def _select_former_window(self, request: PlaylistRequest) -> SegmentWindow | None:
+        """Return None if the playlist shows the present window."""
+        window, newest_former = self._window, self._former_windows[-1]
+        is_changing = window is None or not window.count_complete_segments()
+        if request.position is not None:
+            return newest_former if is_changing and request.position <= newest_former.last_position else None
+        segment_index, is_prefetching = request.player_position
+        if window is None or window.first_listed_index == window.start_index:  # Later, waiting would skip even more.
+            for former, following in itertools.pairwise([*self._former_windows, None]):
+                if former is None or former.get_segment(segment_index) is None:
+                    continue
+                # ffmpeg takes a segment that it has requested in advance for the first one of a new playlist.
+                if (is_prefetching and request.format.is_local) or lists_later_media(
+                    former, segment_index, request.format
+                ):
+                    return former
+                if following is not None:
+                    return following
+        return newest_former if is_changing else None
+
     def _find_playlist(self, request: PlaylistRequest) -> Content | None:
-        window, former_window, position = self._window, self._former_window, request.position
-        is_changing = former_window is not None and (window is None or not window.count_complete_segments())
-        if former_window is not None and is_changing and (position is None or position <= former_window.last_position):
+        window, position = self._window, request.position
+        if self._former_windows and (former_window := self._select_former_window(request)) is not None:
             return Content([render_media_playlist(former_window, (), request.format)])
         if window is None or not (window.segments[0].parts if window.has_parts else window.count_complete_segments()):
             return None
@@ -287,24 +330,36 @@ class Packager:
     def _extend_windows(self, frame: Buffer) -> None:
         window, (payload, stamp) = self._window, split_frame(frame)
         assert stamp is not None
-        if window is not None and window.can_continue(stamp):
+        is_stale = (
+            window is not None and window.is_closed and window.measure_silence_s(frame) > STALE_PLAYLIST_DURATION_S
+        )
+        if window is not None and window.can_continue(stamp) and not is_stale:
             window.add_stamped_frame(frame, payload, stamp)
             self.fault = None if window.count_complete_segments() else self.fault
         else:
             if window is not None:
-                window.close()
-                self._former_window = window if window.segments[0].parts else self._former_window
+                window.close(window.measure_silence_s(frame))
+                self._former_windows += [window] * bool(window.segments[0].parts)
             self._window = SegmentWindow(frame, payload, stamp) if can_start_window(frame, stamp) else None
-        if self.is_startable:
-            self._former_window = None
+        if self._former_windows:
+            self._remove_former_windows()
         self.renditions = stamp.renditions or self.renditions
+
+    def _remove_former_windows(self) -> None:
+        """They stay available for as long as the first segment that has followed them."""
+        if self._window is not None and self._window.segments[0].index > self._window.start_index:
+            self._former_windows.clear()
+        del self._former_windows[:-_MAX_FORMER_WINDOW_COUNT]
+        size_bytes = sum(segment.size_bytes for window in self._list_windows() for segment in window.segments)
+        if size_bytes > MAX_WINDOW_BYTES:
+            del self._former_windows[:1]
 
     @contextlib.contextmanager
     def _discard_windows_on_exception(self) -> Iterator[None]:
         try:
             yield
         except Exception as error:
-            self.fault, self._window, self._former_window = self._record_exception(error), None, None
+            self.fault, self._window, self._former_windows = self._record_exception(error), None, []
 
     def _record_exception(self, error: Exception) -> Refusal:
         if not self._has_logged_exception:

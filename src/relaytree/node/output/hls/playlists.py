@@ -8,7 +8,7 @@ from urllib.parse import quote
 
 from relaytree.node.output.hls.fmp4 import get_initialization_name
 from relaytree.node.output.hls.window import Segment, SegmentWindow
-from relaytree.node.stamps import Rendition
+from relaytree.node.stamps import MAX_SEGMENT_EXCESS_S, Rendition
 
 CONTENT_TYPE = "application/vnd.apple.mpegurl"
 # In part target durations. The specification requires 2 and recommends 3, which Apple requires for its devices.
@@ -88,8 +88,18 @@ def _is_remainder(window: SegmentWindow, segment: Segment) -> bool:
     following = window.get_segment(segment.index + 1)
     is_short = 2 * segment.duration_us < 10**6 * window.target_duration_s
     return any(part.data is None for part in segment.parts) or (
-        is_short and (following is None or following.is_discontinuity)
+        is_short and segment.is_overdue and (following is None or following.is_discontinuity)
     )
+
+
+def _is_gap(window: SegmentWindow, segment: Segment, playlist_format: PlaylistFormat) -> bool:
+    return not segment.size_bytes or (playlist_format.is_local and _is_remainder(window, segment))
+
+
+def lists_later_media(window: SegmentWindow, segment_index: int, playlist_format: PlaylistFormat) -> bool:
+    """Return whether the playlist of the closed `window` has a segment after `segment_index` that is no gap."""
+    segments = window.list_segments()
+    return any(segment.index > segment_index and not _is_gap(window, segment, playlist_format) for segment in segments)
 
 
 def render_media_playlist(
@@ -124,9 +134,10 @@ def render_media_playlist(
             lines += _format_parts(segment, window.part_target_us, extension, first_position)
         remaining_us -= segment.duration_us
         if segment.index < open_index:
-            is_gap = not segment.size_bytes or (is_local and _is_remainder(window, segment))
-            lines.append("#EXT-X-GAP\n" * is_gap)
-            lines.append(f"#EXTINF:{segment.duration_us / 1e6:.5f},\n{segment.index}.{extension}\n")
+            lines.append("#EXT-X-GAP\n" * _is_gap(window, segment, playlist_format))
+            # A freeze of the source can prolong a segment. The next date has the exact time.
+            duration_s = min(segment.duration_us / 1e6, window.target_duration_s + MAX_SEGMENT_EXCESS_S)
+            lines.append(f"#EXTINF:{duration_s:.5f},\n{segment.index}.{extension}\n")
     if has_parts:  # Also in a closed window: a reload that blocks for this part gets the first of the next window.
         lines.append(f'#EXT-X-PRELOAD-HINT:TYPE=PART,URI="{open_index}.{part_index}.{extension}"\n')
     if has_parts and not window.is_closed:

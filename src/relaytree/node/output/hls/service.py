@@ -25,7 +25,7 @@ from relaytree.node.output.hls.streams import HlsStream
 from relaytree.node.output.stream_protocol import StreamProtocol, StreamRequest, format_response_head
 from relaytree.node.output.subscriptions import SubscriptionService
 from relaytree.node.requests import get_unready_reason, resolve_channel
-from relaytree.node.stamps import Rendition
+from relaytree.node.stamps import MAX_SEGMENT_EXCESS_S, Rendition
 from relaytree.node.timing import RETRY_GRACE_S
 from relaytree.node.workers import hls_messages
 from relaytree.node.workers.handle import WorkerHandle
@@ -42,8 +42,7 @@ _FMP4_HEADERS = _MPEGTS_HEADERS | {"Content-Type": "video/mp4"}
 _CONTAINERS = ("mpegts", "fmp4")
 # ffmpeg and Chromium's player send this header. They never fail over, and would take a second edge for a rendition.
 _OPEN_RANGE = "bytes=0-"
-# ffmpeg requests a segment when it begins to read the previous one, which lasts the target duration and up to this.
-_MAX_SEGMENT_EXCESS_S = 0.5
+_CHANGE_LEASE_DURATION_S = 0.25  # While a playlist depends on the position of its player.
 _MAX_INLINE_BYTES = 8 << 10  # A larger chunk reaches a worker process through shared memory.
 _MAX_STORED_BYTES = 4 << 20
 _TRANSFERS_PER_S, _TRANSFER_BURST_COUNT = 500, 10_000  # Each opens a connection to another edge.
@@ -178,9 +177,9 @@ class HlsService:
         return next((edge for edge in edges if edge != plan.index and plan.directory.nodes[edge].http_url), NO_NODE)
 
     def _fetch_resource(self, worker: WorkerHandle, key: hls_messages.ResourceKey) -> None:
-        name, resource, _, _ = key
+        name, resource, _, player_position = key
         try:
-            request, channel = parse_request(resource), resolve_channel(self._data_plane, name)
+            request, channel = parse_request(resource, player_position), resolve_channel(self._data_plane, name)
             if channel not in self._streams:
                 raise HttpError(503, "unreachable", f"{self._data_plane.plan.name} has released the channel")
         except (HttpError, InputError) as error:
@@ -243,11 +242,13 @@ class HlsService:
         hold.lease_time_s = now_s
         if event.segment_index not in (0, hold.segment_index):
             hold.segment_index = event.segment_index
-            hold.prefetch_end_s = now_s + (hold.stream.packager.target_duration_s or 0) + _MAX_SEGMENT_EXCESS_S
+            # ffmpeg requests a segment when it begins to read the previous one.
+            hold.prefetch_end_s = now_s + (hold.stream.packager.target_duration_s or 0) + MAX_SEGMENT_EXCESS_S
         if not session.charge_local_media(channel, event.spent_s, now_s):
             message = f"a session is one viewer, and fetches at most {MAX_FETCH_SPEED:g} s of media per second"
             raise HttpError(429, "rate_limit", message)
-        duration_s = hls_messages.LEASE_DURATION_S
+        is_changing = hold.stream.packager.is_former_segment(hold.segment_index)
+        duration_s = _CHANGE_LEASE_DURATION_S if is_changing else hls_messages.LEASE_DURATION_S
         worker.queue.add_command(hls_messages.Lease(worker.pid, event.key, duration_s, hold.get_position(now_s)))
 
     async def _refuse_lease(self, worker: WorkerHandle, event: hls_messages.RequestLease, error: HttpError) -> None:

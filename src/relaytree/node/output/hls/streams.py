@@ -7,18 +7,16 @@ from collections.abc import Callable
 from typing import NamedTuple
 
 from relaytree.model.errors import InputError
+from relaytree.model.refusal import Refusal
 from relaytree.node.core.streams.feed import ChannelFeed
 from relaytree.node.core.streams.viewer import Viewer
 from relaytree.node.interface import DataPlane, HistoryOutline
-from relaytree.node.output.hls.packager import Content, Packager, PlaylistRequest, Request
+from relaytree.node.output.hls.packager import STALE_PLAYLIST_DURATION_S, Content, Packager, PlaylistRequest, Request
 from relaytree.node.output.subscriptions import PLAYER_KEYFRAME_TIMEOUT_S
-from relaytree.node.timing import HISTORY_TIMEOUT_S
+from relaytree.node.timing import ADMISSION_TIMEOUT_S, HISTORY_TIMEOUT_S
 from relaytree.runtime.http import HttpError
 
 _BLOCKING_TARGET_COUNT = 3  # A request waits for this many target durations (RFC 8216bis, 6.2.5.2).
-# While the feed repairs a failure, a playlist that does not block stays available for this long. Most players exit at
-# an error, but wait for an unchanged playlist.
-STALE_PLAYLIST_DURATION_S = 15.0
 # After this long, a new session waits for three whole segments, from the history or live.
 _NEWEST_SEGMENT_TIMEOUT_S = HISTORY_TIMEOUT_S / 4
 # An outline is small. A player that comes from another edge or rendition has little buffer to wait for it.
@@ -41,6 +39,7 @@ class HlsStream:
         self, data_plane: DataPlane, channel: int, feed: ChannelFeed, list_other_renditions: Callable[[], list[str]]
     ) -> None:
         self.packager = Packager(self._answer_requests, list_other_renditions, self._request_history)
+        self.packager.handle_keepalive = self._end_publication_if_absent
         self.session_count = 0
         self._data_plane, self._channel, self._feed = data_plane, channel, feed
         self._name = data_plane.plan.directory.channels[channel].name
@@ -48,7 +47,8 @@ class HlsStream:
         self._viewer: Viewer | None = None
         self._waiting_requests: list[_WaitingRequest] = []
         self._changed = asyncio.Event()
-        self._live_time_s = -math.inf  # When the packager last had no failure.
+        self._live_time_s = -math.inf  # When the stream last had a publisher and no failure.
+        self._change_time_s = time.monotonic()  # Of the packager's latest change.
 
     def add_sessions(self, session_count: int) -> None:
         """With the last session, the stream stops for good."""
@@ -69,7 +69,7 @@ class HlsStream:
                 while not (packager.is_startable_with_parts if uses_parts else packager.is_startable):
                     if packager.has_other_format():
                         raise HttpError(409, "not_mpegts", f"HLS requires MPEG-TS, and {self._name} has other records")
-                    if (failure := packager.failure or packager.fault) is not None:
+                    if (failure := self._find_failure() or self._find_absence(ADMISSION_TIMEOUT_S)) is not None:
                         raise HttpError(503, failure.reason, failure.message)
                     self._changed.clear()
                     await self._changed.wait()
@@ -84,7 +84,7 @@ class HlsStream:
             self._waiting_requests.append(_WaitingRequest(request, answer, time.monotonic() + timeout_s))
 
     def check_deadlines(self, now_s: float) -> None:
-        if self.packager.failure is None:
+        if self.packager.failure is None and not self._feed.is_publisher_absent:
             self._live_time_s = now_s
         if now_s >= self._history_time_s + _OUTLINE_TIMEOUT_S:
             self.packager.add_outline(HistoryOutline([], 0))
@@ -107,21 +107,33 @@ class HlsStream:
         self._data_plane.request_history(self._channel, end_sequence, self.packager)
         self._changed.set()
 
+    def _find_failure(self) -> Refusal | None:
+        return self.packager.failure or self.packager.fault
+
+    def _find_absence(self, min_duration_s: float) -> Refusal | None:
+        is_absent = self._feed.is_publisher_absent and time.monotonic() >= self._live_time_s + min_duration_s
+        return Refusal("no_publisher", f"{self._name} has no publisher") if is_absent else None
+
+    def _end_publication_if_absent(self) -> None:
+        if self._feed.is_publisher_absent:
+            self.packager.end_publication(time.monotonic() - self._change_time_s)
+
     def _answer_requests(self) -> None:
+        self._change_time_s = time.monotonic()
         self._changed.set()
         requests = self._waiting_requests
         self._waiting_requests = [waiting for waiting in requests if not self._try_request(*waiting[:2])]
 
     def _try_request(self, request: Request, answer: Answer) -> bool:
         try:
-            content, failure = self.packager.find_content(request), self.packager.failure or self.packager.fault
+            content, failure = self.packager.find_content(request), self._find_failure()
+            is_stale = time.monotonic() > self._live_time_s + STALE_PLAYLIST_DURATION_S
+            if is_stale and isinstance(request, PlaylistRequest):
+                failure = failure or self._find_absence(STALE_PLAYLIST_DURATION_S)
+            elif content is not None:
+                failure = None
             if failure is not None:
-                is_stale = (
-                    isinstance(request, PlaylistRequest)
-                    and time.monotonic() > self._live_time_s + STALE_PLAYLIST_DURATION_S
-                )
-                if content is None or is_stale:
-                    raise HttpError(503, failure.reason, failure.message)
+                raise HttpError(503, failure.reason, failure.message)
         except (HttpError, InputError) as error:
             answer(error)
             return True

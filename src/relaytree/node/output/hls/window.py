@@ -15,8 +15,7 @@ from relaytree.node.ingest.mpegts_packets import PACKET_SIZE, read_pid
 from relaytree.node.interface import RECORD_OFFSET, Buffer
 from relaytree.node.stamps import KEYFRAME_START_BYTES, NO_AUDIO_TRACK, AudioTrack, Stamp
 
-# In target durations: how much a playlist lists, and how much more stays available to players that have read it.
-LISTED_TARGET_COUNT, _UNLISTED_TARGET_COUNT = 4, 2
+LISTED_TARGET_COUNT = 4  # A playlist lists this many target durations.
 MAX_WINDOW_BYTES = 128 << 20
 _MAX_PART_BYTES = MAX_WINDOW_BYTES // 4
 _MAX_SKIPPED_SEGMENT_COUNT = LISTED_TARGET_COUNT
@@ -41,6 +40,7 @@ class Segment:
     size_bytes: int = 0
     follows_loss: bool = False  # Its timestamps jump over a gap at this edge, without a discontinuity of the origin.
     loss_count: int = 0  # Of the window's segments with `follows_loss`, up to this one.
+    is_overdue: bool = False  # Its end became known only after an outage.
     is_pending: bool = False  # Its parts are from an outline, and lack their media.
     keyframe_start: bytes = b""  # Of the latest keyframe that began a segment.
     audio: AudioTrack = NO_AUDIO_TRACK
@@ -68,17 +68,25 @@ def extract_tables(keyframe: Buffer) -> bytes:
     return bytes(keyframe[:end])
 
 
+def _read_origin_time_us(frame: Buffer) -> int:
+    return int(RECORD_HEADER.unpack_from(frame, RECORD_OFFSET)[4])
+
+
 class SegmentWindow:
-    """The last of `segments` is open, until `close`."""
+    """The last of `segments` is open, except from `close` until the next stamp."""
 
     def __init__(self, frame: Buffer, payload: Buffer, stamp: Stamp) -> None:
         """Requires `can_start_window`."""
         self.segments = deque[Segment]()
-        self.first_listed_index = stamp.segment_index
+        self.start_index = self.first_listed_index = stamp.segment_index
+        self._publication_start_index = stamp.segment_index  # Of the first segment after the latest `close`.
+        self._stamp_time_us = _read_origin_time_us(frame)  # Of the latest stamped frame.
+        self._declared_target_s = stamp.target_duration_s
         self.target_duration_s, self.part_target_us = stamp.target_duration_s, stamp.part_target_us
-        self.has_parts = True  # False once pictures have been too rare for the part target duration.
+        self.has_parts = True  # False while pictures are too rare for the part target duration.
         self.is_closed = False
         self._chunks: list[Buffer] | None = None  # Of the open part; None if it is a gap.
+        self._is_decodable = False  # No frame has been lost since a keyframe.
         self._open_size_bytes = 0
         self._first_frame = self._last_frame = frame  # Of the open part.
         self._start_segment(frame, payload, stamp)
@@ -106,6 +114,14 @@ class SegmentWindow:
     def count_complete_segments(self) -> int:
         return self.position[0] - self.first_listed_index
 
+    def count_live_segments(self) -> int:
+        """Return the number of complete listed segments of the present publication."""
+        return self.position[0] - max(self.first_listed_index, self._publication_start_index)
+
+    def measure_silence_s(self, frame: Buffer) -> float:
+        """Return the time from the latest stamped frame until `frame`, at the origin."""
+        return (_read_origin_time_us(frame) - self._stamp_time_us) / 1e6
+
     def add_payload(self, frame: Buffer, payload: Buffer) -> None:
         """Add a frame without a stamp."""
         if self._chunks is not None:
@@ -122,30 +138,34 @@ class SegmentWindow:
             self._first_frame, self._last_frame = bytes(self._first_frame), bytes(self._last_frame)
 
     def discard_open_part(self) -> None:
-        self._chunks, self._first_frame, self._last_frame = None, b"", b""
+        self._chunks, self._first_frame, self._last_frame, self._is_decodable = None, b"", b"", False
 
     def can_continue(self, stamp: Stamp) -> bool:
         """Return whether a playlist can list the part of `stamp` after the present ones."""
         segment = self.segments[-1]
         skipped_count = stamp.segment_index - segment.index - 1
         discontinuity_count = stamp.discontinuity_index - segment.discontinuity_index
-        is_later = (stamp.segment_index, stamp.part_index) > self.position
+        position = stamp.segment_index, stamp.part_index
+        is_later = position >= self.position if self.is_closed else position > self.position
         is_near = skipped_count <= _MAX_SKIPPED_SEGMENT_COUNT and 0 <= discontinuity_count <= min(skipped_count + 1, 1)
-        return is_later and is_near and stamp.part_target_us in (0, self.part_target_us) and not self.is_closed
+        return is_later and is_near and stamp.part_target_us in (0, self.part_target_us)
 
     def add_stamped_frame(self, frame: Buffer, payload: Buffer, stamp: Stamp) -> None:
         """Close the open part, and begin that of `stamp`. Requires `can_continue`."""
-        segment, (segment_index, part_index) = self.segments[-1], self.position
+        segment = self.segments[-1]
+        segment_index, part_index = segment.index, len(segment.parts)
         is_next = (stamp.segment_index, stamp.part_index) in ((segment_index, part_index + 1), (segment_index + 1, 0))
         is_continuous = stamp.discontinuity_index == segment.discontinuity_index
-        was_decodable = self._chunks is not None
+        was_decodable, has_open_part = self._is_decodable, self._chunks is not None
         duration_us = stamp.time_us - segment.time_us - segment.duration_us
-        if was_decodable and is_next and is_continuous and duration_us <= 1e6 * MAX_KEYFRAME_INTERVAL_S:
+        if has_open_part and is_next and is_continuous and duration_us <= 1e6 * MAX_KEYFRAME_INTERVAL_S:
             self._close_part(duration_us)
-        elif was_decodable:
+        elif has_open_part:
             self._close_part(self._estimate_open_duration_us())
         if stamp.segment_index > segment_index:
+            segment.is_overdue |= not self.is_closed and self.measure_silence_s(frame) > self.target_duration_s
             self._add_missing_segments(stamp, is_continuous)
+        self.is_closed, self._stamp_time_us = False, _read_origin_time_us(frame)
         if not stamp.part_index:
             self._start_segment(frame, payload, stamp, was_decodable and is_next)
         elif was_decodable and is_next:
@@ -156,11 +176,14 @@ class SegmentWindow:
         if stamp.segment_index > segment_index:
             self._remove_old_segments()
 
-    def close(self) -> None:
-        """End the last segment, because the next numbers do not continue it."""
+    def close(self, silence_s: float = 0.0) -> None:
+        """End the last segment, `silence_s` after the latest stamp. A later discontinuity would do the same."""
+        if self.is_closed:
+            return
         if self._chunks is not None:
             self._close_part(self._estimate_open_duration_us())
-        self.is_closed = True
+        self.is_closed, self.segments[-1].is_overdue = True, silence_s > self.target_duration_s
+        self._publication_start_index = self.position[0]
         if not self.segments[-1].parts and len(self.segments) > 1:
             self.segments.pop()
 
@@ -174,25 +197,28 @@ class SegmentWindow:
 
     def _estimate_open_duration_us(self) -> int:
         """No stamp gives the end of the last part before a discontinuity. Every edge derives it from the same times."""
-        first_us, last_us = (
-            RECORD_HEADER.unpack_from(frame, RECORD_OFFSET)[4] for frame in (self._first_frame, self._last_frame)
-        )
-        return min(max(int(last_us - first_us), self.part_target_us // 10), self.part_target_us)
+        duration_us = _read_origin_time_us(self._last_frame) - _read_origin_time_us(self._first_frame)
+        return min(max(duration_us, self.part_target_us // 10), self.part_target_us)
 
     def _close_part(self, duration_us: int) -> None:
         assert self._chunks is not None
         segment = self.segments[-1]
         segment.add_part(duration_us, b"".join(self._chunks))
-        self.discard_open_part()
-        self.has_parts &= duration_us <= 2 * self.part_target_us
-        self.target_duration_s = max(self.target_duration_s, round(segment.duration_us / 1e6))
+        self._chunks, self._first_frame, self._last_frame = None, b"", b""
+        # Only the listed segments count, so that one freeze of the source changes nothing, and edges agree.
+        segments = self.list_segments()
+        part_count = sum(len(listed.parts) for listed in segments)
+        self.has_parts = sum(listed.duration_us for listed in segments) <= 2 * self.part_target_us * part_count
+        rare_picture_target_s = max(self.target_duration_s, round(segment.duration_us / 1e6))
+        self.target_duration_s = self._declared_target_s if self.has_parts else rare_picture_target_s
 
     def _add_missing_segments(self, stamp: Stamp, is_continuous: bool) -> None:
         """Fill the time until the segment of `stamp` with gaps, and add that segment if its first part is missing."""
         segment, target_us = self.segments[-1], 10**6 * self.target_duration_s
         end_time_us = stamp.time_us - stamp.part_index * self.part_target_us
+        closed_segment = segment if self.is_closed else None
         for remaining_count in range(stamp.segment_index - segment.index, 0, -1):
-            if is_continuous or not segment.parts:
+            if (is_continuous and segment is not closed_segment) or not segment.parts:
                 duration_us = min((end_time_us - segment.time_us) // remaining_count, target_us)
                 if duration_us - segment.duration_us > self.part_target_us // 10 or not segment.parts:
                     part_count = math.ceil((duration_us - segment.duration_us) / self.part_target_us)
@@ -236,17 +262,20 @@ class SegmentWindow:
             self._start_part(frame, [extract_tables(segment.keyframe_start), payload])
 
     def _start_part(self, frame: Buffer, chunks: list[Buffer]) -> None:
-        self._chunks, self._open_size_bytes = chunks, 0
+        self._chunks, self._open_size_bytes, self._is_decodable = chunks, 0, True
         self._first_frame = self._last_frame = frame
 
     def _remove_old_segments(self) -> None:
-        """A playlist begins at a keyframe, unless keyframes are too rare."""
+        """A playlist begins at a keyframe, unless keyframes are too rare.
+
+        A segment stays available for its own duration and that of the playlist after it was listed (RFC 8216, 6.2.2).
+        """
         target_us, duration_us, size_bytes = 10**6 * self.target_duration_s, 0, 0
         listed_us, is_listed, kept_count = LISTED_TARGET_COUNT * target_us, True, 0
         for segment in reversed(self.segments):
             if (size_bytes := size_bytes + segment.size_bytes) > MAX_WINDOW_BYTES and kept_count > 1:
                 break
-            if not is_listed and duration_us >= listed_us + _UNLISTED_TARGET_COUNT * target_us:
+            if not is_listed and duration_us >= 2 * listed_us + target_us:
                 break
             duration_us, kept_count = duration_us + segment.duration_us, kept_count + 1
             min_duration_us = listed_us + (0 if segment.is_independent else 1e6 * MAX_KEYFRAME_INTERVAL_S)

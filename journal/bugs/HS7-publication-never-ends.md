@@ -1,0 +1,18 @@
+# HS7, HS10, HS20: HLS does not notice the end of a publication
+
+Found by an independent tester (a model).
+
+**Symptom.** The last 49 pictures were never listed, and the playlist stayed live (HS7). A new viewer got a publication that had ended 45 s
+earlier (HS10). A waiting `index.m3u8` was answered after 30 s, with `no_keyframe` (HS20).
+
+**Cause.** Only the next stamp closed a part, and a keepalive counted as progress even without a publisher.
+
+**Fix.** A keepalive without a publisher closes the segment, with the same parts that a later discontinuity would give it. The origin begins a
+new segment if the same publisher resumes. A session starts only with three segments of the present publication, and a playlist
+omits one that ended over 15 s before the next. `EXT-X-ENDLIST` was rejected, because players would not survive an encoder's restart.
+
+**Cost.** After an encoder's restart, a new session waits for three segments at a warm edge too. ffmpeg exits after 15 s without a publisher.
+
+**Test.** `test_last_pictures_of_a_publication_are_listed_and_its_playlist_then_expires` and `test_waiting_request_is_refused_when_the_publisher_leaves` in
+`tests/virtual_time/test_hls.py`; `test_end_of_a_publication_lists_the_same_last_pictures_as_a_later_discontinuity` and
+`test_publication_that_ended_long_ago_is_not_listed_with_the_next` in `tests/node/output/hls/test_segments.py`.
