@@ -55,6 +55,22 @@ def test_epoch_that_loses_an_origin_serves_its_channel_from_the_backup(driver: E
     assert {channel for channel, _ in driver.get_refusal_reasons()} == {1}
 
 
+@pytest.mark.parametrize(
+    ("main_has_video", "backup_has_video", "expected"),
+    [(False, True, BACKUP), (True, False, ORIGIN), (False, False, ORIGIN), (True, True, ORIGIN), (None, True, ORIGIN)],
+)
+def test_origin_without_pictures_yields_to_one_with_pictures(driver, main_has_video, backup_has_video, expected):
+    report_publishers(driver, ORIGIN, [0, 1], has_video={} if main_has_video is None else {0: main_has_video})
+    report_publishers(driver, BACKUP, [0], has_video={0: backup_has_video})
+    assert get_roots(driver, 0) == {expected}
+
+
+def test_radio_fails_over_without_pictures(driver: EngineDriver) -> None:
+    report_publishers(driver, BACKUP, [0], has_video={0: False})
+    report_publishers(driver, ORIGIN, [1], stalled_channels=(0,), has_video={0: False})
+    assert get_roots(driver, 0) == {BACKUP}
+
+
 def test_new_leader_keeps_the_backup_after_the_silent_publisher_returns(driver: EngineDriver) -> None:
     report_publishers(driver, ORIGIN, [1])
     assert get_roots(driver, 0) == {BACKUP}

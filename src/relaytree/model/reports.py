@@ -77,6 +77,8 @@ class NodeReport(msgspec.Struct, omit_defaults=True, tag=True, gc=False):
     published_channels: list[int] = []
     # Origins only: the other channels whose publisher is connected, and has not been idle for long enough to be absent.
     stalled_channels: tuple[int, ...] = ()
+    # Origins only, by channel with two origins and MPEG-TS: whether a publisher has recently sent motion video.
+    has_video: dict[int, bool] = {}
     # Origins only: a list of `InputHealth` in MessagePack, which only the operator's calls decode.
     input_health: bytes = b""
     # Set by a planner whose log has skipped `epoch`.

@@ -108,6 +108,7 @@ class NodeApi:
         report.streamless_channels = tuple(
             each for each in channels if self._subscriptions.get_feed(each).is_unavailable
         )
+        report.has_video = self._publishing.get_video_states()
         report.input_health = self._publishing.monitor.encode_report()
 
     def close_streams(self) -> None:

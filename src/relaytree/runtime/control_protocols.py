@@ -6,7 +6,7 @@ from relaytree.model.control_messages import FrontendMessage, MessageToNode, Nod
 from relaytree.runtime.messages import MessageProtocol
 
 NODE_PROTOCOL: MessageProtocol[NodeMessage, MessageToNode] = MessageProtocol(
-    name="node-control/3",
+    name="node-control/4",
     client_roles=frozenset({"origin", "edge"}),
     client_decoder=msgspec.msgpack.Decoder(NodeMessage),
     server_decoder=msgspec.msgpack.Decoder(MessageToNode),
@@ -14,7 +14,7 @@ NODE_PROTOCOL: MessageProtocol[NodeMessage, MessageToNode] = MessageProtocol(
     max_server_message_bytes=32 << 20,
 )
 FRONTEND_PROTOCOL: MessageProtocol[FrontendMessage, PlannerMessage] = MessageProtocol(
-    name="frontend-control/3",
+    name="frontend-control/4",
     client_roles=frozenset({"frontend"}),
     client_decoder=msgspec.msgpack.Decoder(FrontendMessage),
     server_decoder=msgspec.msgpack.Decoder(PlannerMessage),

@@ -2,6 +2,9 @@
 
 A publisher *stands by* while the other one is selected, or while another node is the channel's active origin. It then
 retains its frames from the latest keyframe on, so that viewers need not wait for the next one after a takeover.
+
+Only *counted* frames show that a publisher works. Every takeover, replacement and report to the planner follows from
+those, and `ChannelInput.classify_segment` selects them.
 """
 
 import math
@@ -12,6 +15,8 @@ from relaytree.model.records import KEYFRAME_FLAG, MAX_FRAME_SIZE_BYTES
 from relaytree.model.refusal import Refusal
 from relaytree.model.sizing import REPLAY_DURATION_S, compute_declared_descriptor
 from relaytree.node.ingest.hls_numbering import Program, SegmentNumbering
+from relaytree.node.ingest.mpegts import Segment
+from relaytree.node.ingest.mpegts_programs import SILENCE_TIMEOUT_S
 from relaytree.node.ingest.stream_meter import StreamMeter
 from relaytree.node.ingest.switchover_timing import SwitchoverTiming
 from relaytree.node.interface import DataPlane, FrameSource
@@ -67,9 +72,9 @@ class FrameIntervalEstimator:
 
 class Publisher:
     __slots__ = (
-        "_retention_end_bytes", "flow_start_s", "frame_count", "frame_intervals", "frame_time_s", "is_standing_by",
-        "is_transport_stream", "keyframe_intervals_s", "keyframe_time_s", "meter", "retained_frames", "role",
-        "size_bytes", "source",
+        "_retention_end_bytes", "flow_start_s", "frame_count", "frame_intervals", "frame_time_s", "has_motion_video",
+        "is_standing_by", "is_transport_stream", "keyframe_intervals_s", "keyframe_time_s", "meter", "retained_frames",
+        "role", "size_bytes", "source",
     )  # fmt: skip
 
     def __init__(self, role: Role, meter: StreamMeter, is_transport_stream: bool, now_s: float) -> None:
@@ -81,6 +86,7 @@ class Publisher:
         self.frame_intervals = FrameIntervalEstimator()
         self.keyframe_time_s = -math.inf
         self.keyframe_intervals_s = deque[float](maxlen=_INTERVAL_SAMPLE_COUNT)
+        self.has_motion_video = False  # As of its latest picture.
         self.is_standing_by = False  # Until its next published frame.
         self.retained_frames: list[Frame] = []
         self._retention_end_bytes = 0
@@ -108,6 +114,7 @@ class ChannelInput:
         self._descriptor = data_plane.plan.get_descriptor(channel)
         self._declared_interval_s = 1 / data_plane.plan.directory.channels[channel].fps
         self._release_time_s = math.inf
+        self._television_end_s = -math.inf  # Until then a publisher's motion video makes the channel television.
         # As of the latest publisher. A new declaration describes the next stream better than that one's measurement.
         self._declared_descriptor = compute_declared_descriptor(data_plane.plan.directory.channels[channel])
         self._has_publisher = self._is_flowing = False
@@ -119,6 +126,27 @@ class ChannelInput:
 
     def is_sending(self, publisher: Publisher, now_s: float) -> bool:
         return publisher.frame_count > 0 and now_s < publisher.frame_time_s + self._get_silence_timeout_s(publisher)
+
+    def classify_segment(self, publisher: Publisher, segment: Segment, now_s: float) -> bool:
+        """Return whether `segment` counts. Where television has another publisher, only a decodable picture does."""
+        if segment.has_picture:
+            publisher.has_motion_video = segment.is_motion_video
+            if segment.is_motion_video:
+                self._television_end_s = now_s + SILENCE_TIMEOUT_S
+            return True
+        plan = self._data_plane.plan
+        if not segment.has_media or (publisher.has_motion_video and not plan.can_publish(self._channel)):
+            return False
+        if now_s >= self._television_end_s:
+            return True
+        has_backup_origin = plan.directory.channels[self._channel].backup_origin is not None
+        return not has_backup_origin and all(other is publisher for other in self.publishers.values())
+
+    def get_video_state(self, now_s: float) -> bool | None:
+        """Return the channel's entry of `NodeReport.has_video`. Records do not tell what they contain."""
+        if now_s < self._television_end_s:
+            return True
+        return False if all(publisher.is_transport_stream for publisher in self.publishers.values()) else None
 
     def receive_frame(
         self,
@@ -200,6 +228,8 @@ class ChannelInput:
         has_publisher &= not plan.is_origin_closed
         if has_publisher != self._has_publisher:
             self._has_publisher = has_publisher
+            if not has_publisher:
+                self._numbering.end_segment()
             self._data_plane.set_publisher_state(self._channel, has_publisher)
         silence_times_s = {each: self._get_report_deadline_s(each) for each in publishers}
         flowing = [each for each in publishers if now_s < silence_times_s[each]]

@@ -59,6 +59,8 @@ class Segment(msgspec.Struct, frozen=True, gc=False):
     is_audio: bool  # The reference stream is no video.
     decoding_time_s: float | None  # Of the PES packet that starts here.
     clock_reference_s: float | None  # The last PCR in `payload`.
+    has_picture: bool = False  # Of the reference video, from its first keyframe on.
+    is_motion_video: bool = False  # That picture is no slide.
 
 
 class TransportStreamSegmenter:
@@ -272,10 +274,16 @@ class TransportStreamSegmenter:
             return tables
         return b"".join(table.repeat_section(section.data) for table, section in self._programs.get_sections(stream))
 
+    def _has_picture(self, payload: bytes) -> bool:
+        if (video := self._reference) is None or not self._has_keyframe_by_pid.get(video.pid):
+            return False
+        return self._is_picture_start or video.pid in list_payload_pids(payload)
+
     def _has_media(self, payload: bytes) -> bool:
+        """For a `payload` without a picture."""
+        if self._is_motion_video:
+            return False
         pids, streams = list_payload_pids(payload), self._programs.media_streams
-        if self._is_motion_video and self._reference is not None:
-            return self._reference.pid in pids
         if streams:
             return any(stream.pid in pids for stream in streams)
         return any(pid in _STREAM_PIDS and pid not in self._programs.tables for pid in pids)
@@ -290,14 +298,17 @@ class TransportStreamSegmenter:
             packets = split_packets(payload)
             payload = b"".join(add_to_counter(packet, counts.get(read_pid(packet), 0)) for packet in packets)
         if payload:
+            has_picture = self._has_picture(payload)
             segment = Segment(
                 payload,
                 self._is_keyframe,
                 self._is_picture_start,
-                self._is_picture_start or self._has_media(payload),
+                has_picture or self._is_picture_start or self._has_media(payload),
                 self._reference is not None and not self._reference.is_video,
                 self._decoding_time_s if self._is_picture_start else None,
                 self._clock_reference_s,
+                has_picture,
+                has_picture and self._is_motion_video,
             )
             self._segments.append(segment)
         self._parts, self._size_bytes, self._clock_reference_s = [], 0, None

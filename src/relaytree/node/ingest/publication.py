@@ -63,6 +63,9 @@ class Publication(Publisher):
             limit = f"{MAX_RECORDS_PER_S} frames per second after a burst of {MAX_RECORD_BURST_COUNT}"
             raise HttpError(503, "capacity", f"the stream exceeds {limit}")
 
+    def classify_segment(self, segment: Segment, now_s: float) -> bool:
+        return self._input.classify_segment(self, segment, now_s)
+
     def publish_frame(
         self,
         payload: bytes,
@@ -178,16 +181,17 @@ class TransportStreamBodyParser(BodyParser[Segment]):
         return segments
 
     def _publish_frame(self, frame: Segment) -> None:
-        publication = self._publication
+        publication, now_s = self._publication, time.monotonic()
+        has_media = publication.classify_segment(frame, now_s)
         if not publication.frame_count:
-            if not frame.has_media:  # An encoder without input must not replace one that has it.
+            if not has_media:  # An encoder without input must not replace one that has it.
                 self._leading_payloads.append(frame.payload)
                 return
             while self._leading_payloads:
                 publication.publish_frame(self._leading_payloads.popleft(), 0, is_picture_start=False)
-        publication.meter.announce_segment(frame, time.monotonic())
+        publication.meter.announce_segment(frame, now_s)
         flags = KEYFRAME_FLAG if frame.is_keyframe else 0
-        publication.publish_frame(frame.payload, flags, frame.is_picture_start, frame.has_media, frame.decoding_time_s)
+        publication.publish_frame(frame.payload, flags, frame.is_picture_start, has_media, frame.decoding_time_s)
 
 
 class SegmentTimer:

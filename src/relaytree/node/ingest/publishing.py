@@ -18,7 +18,7 @@ from relaytree.model.input_health import InputState
 from relaytree.model.node_plan import StaleIndexes
 from relaytree.model.refusal import Refusal
 from relaytree.model.sizing import compute_envelope
-from relaytree.node.ingest.channel_input import ChannelInput, Publisher, Role
+from relaytree.node.ingest.channel_input import PUBLISHER_IDLE_TIMEOUT_S, ChannelInput, Publisher, Role
 from relaytree.node.ingest.hls_numbering import Program
 from relaytree.node.ingest.input_monitor import InputMonitor
 from relaytree.node.ingest.mpegts import TransportStreamSegmenter
@@ -90,6 +90,8 @@ class PublishingService:
         channel = self._data_plane.plan.channel_indexes[channel_name]
         is_free = self._get_input_state(channel, "main") not in ("active", "standby")
         is_free &= (channel, "main") not in self._replacements
+        if (other := self.publications.get((channel, "main"))) is not None and not other.frame_count:
+            is_free &= time.monotonic() >= other.frame_time_s + PUBLISHER_IDLE_TIMEOUT_S  # Its encoder is starting.
         return get_unready_reason(self._data_plane) is None and (may_replace or is_free)
 
     def is_origin(self, channel: int) -> bool:
@@ -101,6 +103,16 @@ class PublishingService:
 
     def schedule_switchover(self, channel: int, lead_s: float) -> bool:
         return channel in self._inputs and self._inputs[channel].schedule_switchover(lead_s, time.monotonic())
+
+    def get_video_states(self) -> dict[int, bool]:
+        """Return `NodeReport.has_video`."""
+        channels, now_s = self._data_plane.plan.directory.channels, time.monotonic()
+        return {
+            channel: state
+            for channel, _ in self.publications
+            if channels[channel].backup_origin is not None
+            and (state := self._inputs[channel].get_video_state(now_s)) is not None
+        }
 
     def describe_publishers(self, role: Role) -> dict[str, dict[str, object]]:
         """Return the status of the publishers with `role`, by channel name."""

@@ -64,6 +64,23 @@ def _is_report_current(report: NodeReport, plan: Plan) -> bool:
     return start is None or start.incarnation == report.incarnation or report.epoch >= start.epoch
 
 
+def _classify_publishers(
+    reports: Mapping[int, NodeReport],
+) -> tuple[dict[int, frozenset[int]], dict[int, frozenset[int]]]:
+    """Return each origin's published and stalled channels. Audio is stalled while the other origin has pictures."""
+    video_channels = {
+        index for report in reports.values() for index in report.published_channels if report.has_video.get(index)
+    }
+    published_channels, stalled_channels = {}, {}
+    for node, report in reports.items():
+        audio_channels = {index for index, has_video in report.has_video.items() if not has_video} & video_channels
+        published_channels[node] = frozenset(report.published_channels) - audio_channels
+        stalled_channels[node] = frozenset(report.stalled_channels) | audio_channels.intersection(
+            report.published_channels
+        )
+    return published_channels, stalled_channels
+
+
 def _is_loss_final(inputs: OriginInputs, channel: int, origin: int) -> bool:
     """Return whether `apply` has removed the lost `origin`, or takes `channel` from it in the next epoch."""
     topology, old_channels = inputs.planner.network.topology, inputs.plan.topology.channels
@@ -242,16 +259,14 @@ class OriginFailover:
         """Record an origin's report, and return whether it can change an assignment."""
         old_report = self._reports.get(report.node)
         was_current = old_report is not None and _is_report_current(old_report, plan)
-        old_channels = (
-            (self._published_channels[report.node], self._stalled_channels[report.node]) if was_current else None
-        )
+        old_channels = (self._published_channels, self._stalled_channels) if was_current else None
         self._reports[report.node] = report
-        channels = frozenset(report.published_channels), frozenset(report.stalled_channels)
-        self._published_channels[report.node], self._stalled_channels[report.node] = channels
+        channels = self._published_channels, self._stalled_channels = _classify_publishers(self._reports)
+        stalls = self._stalled_channels[report.node]
         other_stalls = frozenset[int]().union(
             *(row for node, row in self._stalled_channels.items() if node != report.node)
         )
-        self._shared_stalls = (self._shared_stalls | (channels[1] & other_stalls)) & (channels[1] | other_stalls)
+        self._shared_stalls = (self._shared_stalls | (stalls & other_stalls)) & (stalls | other_stalls)
         if report.is_epoch_lost and self._is_publishing(plan, report.node):  # A lost epoch may have undrained it.
             self.closed_origins -= {report.node}
         is_stop_changed = report.is_draining != (old_report is not None and old_report.is_draining)

@@ -155,21 +155,33 @@ async def test_rejected_stream_starts_again(origin, address):
     await origin.wait_for_output(STREAM)
 
 
-async def test_http_publisher_replaces_a_sender_until_it_leaves(origin, address):
+@pytest.mark.parametrize(("start_delay_s", "outage_s"), [(0, 0), (2 * REJECTION_PAUSE_S, 0), (0, 2 * SENDER_TIMEOUT_S)])
+async def test_http_publisher_replaces_a_sender_until_it_leaves(origin, address, start_delay_s, outage_s):
+    """With an outage, the sender is silent for that long before the request, and returns during it."""
+
     async def send_pictures():
         for picture in create_pictures(1000, 3):
+            await is_sending.wait()
             sender.send(picture)
             await asyncio.sleep(0.02)
 
     async def generate_body():
-        for picture in create_pictures(100, 3, b"http"):
+        yield STREAM[: 2 * 188]
+        await asyncio.sleep(start_delay_s)
+        for index, picture in enumerate(create_pictures(100, 3, b"http")):
+            if index == 20:
+                is_sending.set()
             yield picture
             await asyncio.sleep(0.02)
 
     origin.set_input_url(f"udp://{address}")
     with open_sender(address) as sender:
-        task = asyncio.create_task(send_pictures())
+        task, is_sending = asyncio.create_task(send_pictures()), asyncio.Event()
+        is_sending.set()
         await wait_until(origin.get_output)
+        if outage_s:
+            is_sending.clear()
+            await asyncio.sleep(outage_s)
         url = f"{origin.node.url}/v1/channels/channel-1/stream.ts?token=publish-token"
         async with aiohttp.request("PUT", url, data=generate_body()) as response:
             assert response.status == 200

@@ -86,5 +86,5 @@ class UdpListener:
 
     def _handle_session_end(self, task: "asyncio.Task[None]") -> None:
         if self._session is not None and self._session.task is task:
-            pause_s = REJECTION_PAUSE_S if self._locked_number != UNLOCKED else -math.inf
+            pause_s = REJECTION_PAUSE_S if self._locked_number != UNLOCKED else 0.0
             self._session, self._restart_time_s = None, time.monotonic() + pause_s
