@@ -121,6 +121,7 @@ at that time, so a later entry can replace its mechanism or its figures. The [ma
 - [Budgets for unauthenticated input](input-limits.md)
 - [Floods of connections](connection-floods.md)
 - [Which exceptions stop a node](failure-policy.md)
+- [Probes and requests between nodes are sealed](peer-encryption.md)
 - [What the code assumes about its platform](platform-assumptions.md)
 - [A new user's trial, and the code's assumptions about its platform](new-user-trial.md)
 

@@ -141,20 +141,3 @@ class Acceptor:
         elif not connection.transport.is_closing():
             # uvloop discards the ciphertext that a paused transport holds when it reads the end of the TCP stream.
             tls_protocol._get_app_transport().set_read_buffer_limits(high=1, low=0)
-
-
-async def accept_within_budget(listener: socket.socket, budget: CpuBudget) -> socket.socket:
-    """Return the next connection, and charge `CONNECTION_DURATION_S` for it. Others wait in the kernel's backlog."""
-    while True:
-        if not budget.is_available():
-            event = asyncio.Event()
-            budget.add_waiter(event.set, b"")
-            await event.wait()
-        try:
-            tcp_socket, _ = await asyncio.get_running_loop().sock_accept(listener)
-        except OSError as error:  # No descriptor is free.
-            _logger.warning("accept_failed", error=str(error))
-            await asyncio.sleep(_ACCEPT_RETRY_DELAY_S)
-        else:
-            budget.record_work(CONNECTION_DURATION_S)
-            return tcp_socket

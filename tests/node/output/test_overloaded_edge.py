@@ -55,7 +55,6 @@ async def test_last_choice_gets_the_viewers_that_fit_and_nearly_full_edges_get_n
     assert [URL(location).host for location in locations if location] == [f"edge-{HOME}"] * expected_count
 
 
-@pytest.mark.parametrize(("share", "first_byte"), [(0.0, 0), (1 / 255, 1), (1.0, 255), (-1 / 255, 1), (-1.0, 1)])
-def test_probe_answer_keeps_the_sign_and_has_a_first_byte_for_earlier_releases(share, first_byte):
-    answer = handshake.encode_probe_answer(share)
-    assert (answer[0], handshake.decode_probe_answer(answer)) == (first_byte, share)
+@pytest.mark.parametrize("share", [None, 0.0, 1 / 255, 1.0, -1 / 255, -1.0])
+def test_probe_answer_keeps_the_sign(share):
+    assert handshake.decode_probe_answer(handshake.encode_probe_answer(share)) == share

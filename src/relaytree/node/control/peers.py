@@ -1,18 +1,19 @@
 """Management connections between two nodes. They use the data address, but are no overlay link and carry no frames.
 
-The client sends a hello and one request. Each message ends with a proof of the link secret over all earlier bytes.
+The client sends a hello and one request. Each message is sealed under the link secret and all earlier bytes. The server
+acts only once the client has sealed a message after one of the server's, which no recording can contain.
 """
 
 import asyncio
 import contextlib
-import secrets
 import socket
+import time
 from collections.abc import Awaitable, Callable
 from typing import Any, TypeVar
 
 import msgspec
 
-from relaytree.node.core.links.handshake import NONCE_SIZE, PROOF_SIZE, Handshake, Hello
+from relaytree.node.core.links.handshake import Handshake, Hello
 from relaytree.node.core.wire import LinkProtocolError
 from relaytree.node.timing import CHILD_TIMEOUT_S
 from relaytree.runtime.messages import MessageError, encode_message, read_message
@@ -21,6 +22,7 @@ from relaytree.runtime.streams import Streams, open_streams
 _MAX_MESSAGE_BYTES = 256 << 10
 MAX_BATCH_COUNT = 8192  # The entries of this many channels fit one message.
 _bytes_decoder = msgspec.msgpack.Decoder(bytes)
+_empty_decoder = msgspec.msgpack.Decoder(None)
 _Message = TypeVar("_Message")
 
 
@@ -65,28 +67,29 @@ class SessionUsage(msgspec.Struct, tag=True):
 Request = (
     SessionQuery | SessionUsage | RedirectNotice | TunnelRequest | PingRequest | StandbyRequest | SwitchoverRequest
 )
+# These save the round trip of a challenge. A ping has no effect, and a tunnel opens only after the client's acceptance.
+_UNCHALLENGED_REQUESTS = (PingRequest, TunnelRequest)
 
 
 class PeerConnection:
     def __init__(self, streams: Streams, exchange: Handshake) -> None:
         self.streams, self._send_exchange, self._receive_exchange = streams, exchange, exchange
+        self.round_trip_s = 0.0  # At the client, from the request to its challenge.
 
     def enable_full_duplex(self, is_client: bool) -> None:
-        """Give each direction its own proofs, so that messages may cross. Both ends call this after the request."""
+        """Give each direction its own keys, so that messages may cross. Both ends call this after the request."""
         labels = (b"client", b"server") if is_client else (b"server", b"client")
         self._send_exchange, self._receive_exchange = map(self._send_exchange.fork_transcript, labels)
 
     def send_message(self, message: object) -> None:
-        data = secrets.token_bytes(NONCE_SIZE) + msgspec.msgpack.encode(message)
         if self.streams.writer.is_closing():
             raise ConnectionResetError("the connection was closed")
-        self.streams.writer.write(encode_message(self._send_exchange.append_proof(data)))
+        self.streams.writer.write(encode_message(self._send_exchange.seal_message(msgspec.msgpack.encode(message))))
 
     async def receive_message(self, decoder: "msgspec.msgpack.Decoder[_Message]") -> _Message:
         data = await read_message(self.streams.reader, _bytes_decoder, _MAX_MESSAGE_BYTES)
         try:
-            self._receive_exchange.verify_proof(data)
-            return decoder.decode(data[NONCE_SIZE:-PROOF_SIZE])
+            return decoder.decode(self._receive_exchange.open_message(data))
         except (LinkProtocolError, msgspec.DecodeError, UnicodeDecodeError) as error:
             raise MessageError(f"a message is invalid: {error}") from error
 
@@ -106,7 +109,15 @@ class PeerService:
         if not streams.writer.is_closing():
             streams.writer.write(exchange.create_hello(Hello(False, 0, 0, is_management=True)))
         connection = PeerConnection(streams, exchange)
-        connection.send_message(request)
+        with contextlib.ExitStack() as stack:
+            stack.callback(connection.close)
+            connection.send_message(request)
+            if not isinstance(request, _UNCHALLENGED_REQUESTS):
+                send_time_s = time.monotonic()
+                await connection.receive_message(_empty_decoder)
+                connection.round_trip_s = time.monotonic() - send_time_s
+                connection.send_message(None)
+            stack.pop_all()
         return connection
 
     async def serve_connection(self, tcp_socket: socket.socket, exchange: Handshake) -> None:
@@ -116,6 +127,9 @@ class PeerService:
             with contextlib.closing(PeerConnection(streams, exchange)) as connection:
                 async with asyncio.timeout(CHILD_TIMEOUT_S):
                     request = await connection.receive_message(self._request_decoder)
+                    if not isinstance(request, _UNCHALLENGED_REQUESTS):
+                        connection.send_message(None)
+                        await connection.receive_message(_empty_decoder)
                 if isinstance(request, PingRequest):
                     connection.send_message(None)
                 elif (handler := self.handlers.get(type(request))) is not None:

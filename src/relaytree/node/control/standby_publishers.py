@@ -68,7 +68,7 @@ class StandbyPublishers:
             await asyncio.sleep(MAX_RETRY_DELAY_S)
 
     async def _receive_channels(self, origin: int, name: str, address: str) -> None:
-        async with asyncio.timeout(PARENT_TIMEOUT_S):
+        async with asyncio.timeout(2 * PARENT_TIMEOUT_S):  # The connection and its challenge each take a round trip.
             connection = await self._peers.send_request(name, address, StandbyRequest(self._node.plan.index))
         try:
             while True:

@@ -52,19 +52,18 @@ class SwitchoverRequests:
 
     async def _exchange_messages(self, predecessor: int, name: str, address: str) -> None:
         """Requests do not wait for earlier answers, so that a long round trip does not delay one past its keyframe."""
-        send_times_s, round_trip_s = deque[float](), None
+        send_times_s = deque[float]()
 
         async def receive_answers() -> None:
-            nonlocal round_trip_s
             with suppress(OSError):
                 while True:
                     async with asyncio.timeout(CHILD_TIMEOUT_S):
                         final_sequences = await connection.receive_message(_answer_decoder)
-                    round_trip_s = time.monotonic() - send_times_s.popleft()
+                    connection.round_trip_s = time.monotonic() - send_times_s.popleft()
                     for final_sequence in final_sequences:
                         self._switchovers.continue_channel(final_sequence)
 
-        async with asyncio.timeout(PARENT_TIMEOUT_S):
+        async with asyncio.timeout(2 * PARENT_TIMEOUT_S):  # The connection and its challenge each take a round trip.
             connection = await self._peers.send_request(name, address, SwitchoverRequest(self._plan.index))
         with closing(connection):
             connection.enable_full_duplex(is_client=True)
@@ -72,15 +71,13 @@ class SwitchoverRequests:
             try:
                 while not receiver.done():
                     send_times_s.append(time.monotonic())
-                    connection.send_message(self._select_due_channels(predecessor, round_trip_s))
+                    connection.send_message(self._select_due_channels(predecessor, connection.round_trip_s))
                     await asyncio.sleep(_REQUEST_INTERVAL_S)
             finally:
                 receiver.cancel()
 
-    def _select_due_channels(self, predecessor: int, round_trip_s: float | None) -> dict[int, int]:
-        """Return by channel the epoch of its switchover. A predecessor that has not answered yet must not stop."""
-        if round_trip_s is None:
-            return {}
+    def _select_due_channels(self, predecessor: int, round_trip_s: float) -> dict[int, int]:
+        """Return by channel the epoch of its switchover."""
         switchovers, epochs = self._switchovers, {}
         for index in switchovers.list_awaited_channels().get(predecessor, [])[:MAX_BATCH_COUNT]:
             lead_s = switchovers.find_lead_s(index)

@@ -35,12 +35,13 @@ from relaytree.node.io.connections import (
 )
 from relaytree.node.io.poller import Poller
 from relaytree.node.timing import MAX_SUSPICION_EXTENSION_S
-from relaytree.runtime.acceptor import accept_within_budget
+from relaytree.runtime.acceptor import BudgetedListener
 from relaytree.runtime.config import ProcessOptions
 from relaytree.runtime.input_limits import CONNECTION_DURATION_S, CpuBudget
 from relaytree.runtime.listeners import create_listener
 from relaytree.runtime.logs import EventLog
 from relaytree.runtime.resolver import get_address_family, is_lookup_unanswered, resolve_host
+from relaytree.runtime.tasks import start_task
 from relaytree.runtime.tls import Identity
 
 if TYPE_CHECKING:
@@ -69,6 +70,7 @@ class NetworkNode(ForwardingCore):
         self._tasks: set[asyncio.Task[None]] = set()
         self._pending_handshakes: dict[socket.socket, asyncio.Task[None]] = {}  # Oldest first.
         self._accept_budget = CpuBudget(_MAX_UNAUTHENTICATED_SHARE)
+        self._recent_hellos = handshake.RecentHellos()
         self._epoch_adoption = asyncio.Event()
         self._refusing_peers: set[int] = set()
         self._viewer_load: ViewerLoad | None = None
@@ -79,14 +81,15 @@ class NetworkNode(ForwardingCore):
     async def serve_links(self) -> AsyncIterator[None]:
         with _create_listener(self._options.listen_address) as listener:
             self._congestion_control = avoid_pacing(listener)
-            self._start_task(self._accept_connections(listener))
+            acceptor = BudgetedListener(listener, self._accept_budget, self._start_handshake)
             try:
                 yield
             finally:
+                acceptor.close()
                 self._poller.close()
                 for task in self._tasks:
                     task.cancel()
-                await asyncio.wait(self._tasks)
+                await asyncio.gather(*self._tasks, return_exceptions=True)
 
     async def probe_peer(self, node: int, timeout_s: float) -> bool | None:
         if await self._send_probe(node, timeout_s, is_padded=True) is not None:
@@ -147,7 +150,7 @@ class NetworkNode(ForwardingCore):
 
     async def reserve_viewer_capacity(self, node: int, channel: int, timeout_s: float) -> bool | None:
         answer = await self._send_probe(node, timeout_s, channel)
-        return None if answer is None else answer != handshake.NOT_READY_ANSWER and answer[0] > 0
+        return None if answer is None else bool(handshake.decode_probe_answer(answer))
 
     async def _send_probe(
         self, node: int, timeout_s: float, reserved_channel: int = -1, is_padded: bool = False
@@ -158,12 +161,13 @@ class NetworkNode(ForwardingCore):
             async with asyncio.timeout(timeout_s):
                 with contextlib.closing(await self._open_connection(node)) as connection:
                     exchange = Handshake(self._link_secret, self.state.get_node_name(node))
-                    hello = Hello(True, self.plan.index, reserved_channel + 1)
+                    hello = Hello(True, self.plan.index, reserved_channel + 1, is_management=not is_padded)
                     await _send_hello(connection, exchange, hello, is_padded)
-                    max_size = len(handshake.NOT_READY_ANSWER)
-                    answer = await asyncio.get_running_loop().sock_recv(connection.socket, max_size)
-            is_refused = not answer
-        except OSError as error:
+                    if hello.epoch:
+                        await _answer_challenge(connection, exchange)
+                    answer = exchange.open_message(await connection.read_exactly(handshake.PROBE_ANSWER_SIZE))
+            is_refused = False
+        except (OSError, LinkProtocolError) as error:
             answer, is_refused = b"", isinstance(error, ConnectionRefusedError | ConnectionResetError)
         (self._refusing_peers.add if is_refused else self._refusing_peers.discard)(node)
         return answer or None
@@ -186,15 +190,10 @@ class NetworkNode(ForwardingCore):
         self._event_log.record_event(event, **fields)
 
     def _start_task(self, coroutine: Coroutine[Any, Any, None]) -> asyncio.Task[None]:
-        task = asyncio.create_task(coroutine)
+        task = start_task(coroutine)
         self._tasks.add(task)
-        task.add_done_callback(self._finish_task)
+        task.add_done_callback(self._tasks.remove)
         return task
-
-    def _finish_task(self, task: asyncio.Task[None]) -> None:
-        self._tasks.remove(task)
-        if not task.cancelled():
-            task.result()  # An unexpected exception reaches the loop's handler, which stops the process.
 
     def _get_node_address(self, node: int) -> str | None:
         nodes = self.plan.directory.nodes
@@ -242,8 +241,7 @@ class NetworkNode(ForwardingCore):
             stack.callback(connection.close)
             exchange = Handshake(self._link_secret, self.state.get_node_name(source))
             await _send_hello(connection, exchange, Hello(False, self.plan.index, epoch), is_padded=True)
-            exchange.verify_proof(await connection.read_exactly(handshake.CHALLENGE_SIZE))
-            await connection.write_all(exchange.create_confirmation())
+            await _answer_challenge(connection, exchange)
             if self._credentials is not None:
                 connection = self._credentials.wrap_socket(connection.socket, is_server=False)
                 self._verify_identity(await connection.run_tls_handshake(connection.write_all), source)
@@ -252,12 +250,10 @@ class NetworkNode(ForwardingCore):
             stack.pop_all()
         return connection
 
-    async def _accept_connections(self, listener: socket.socket) -> None:
-        while True:
-            tcp_socket = await accept_within_budget(listener, self._accept_budget)
-            if len(self._pending_handshakes) >= MAX_PENDING_HANDSHAKE_COUNT:  # Silent peers must not exclude others.
-                self._pending_handshakes.pop(next(iter(self._pending_handshakes))).cancel()
-            self._pending_handshakes[tcp_socket] = self._start_task(self._accept_link(tcp_socket))
+    def _start_handshake(self, tcp_socket: socket.socket) -> None:
+        if len(self._pending_handshakes) >= MAX_PENDING_HANDSHAKE_COUNT:  # Silent peers must not exclude others.
+            self._pending_handshakes.pop(next(iter(self._pending_handshakes))).cancel()
+        self._pending_handshakes[tcp_socket] = self._start_task(self._accept_link(tcp_socket))
 
     async def _accept_link(self, tcp_socket: socket.socket) -> None:
         with contextlib.ExitStack() as stack:
@@ -277,19 +273,23 @@ class NetworkNode(ForwardingCore):
     async def _run_source_handshake(self, connection: PlainConnection) -> bool:
         """Return whether the connection now belongs to a link or to `serve_management_connection`."""
         exchange = Handshake(self._link_secret, self.plan.name)
-        hello = exchange.verify_hello(await connection.read_exactly(handshake.HELLO_SIZE))
+        hello = exchange.verify_hello(message := await connection.read_exactly(handshake.HELLO_SIZE))
+        self._recent_hellos.add_hello(message)
         self._accept_budget.record_work(-CONNECTION_DURATION_S)
-        if hello.is_management:
+        if hello.is_management and not hello.is_probe:
             if self.serve_management_connection is not None:
                 self._start_task(self.serve_management_connection(connection.socket, exchange))
             return self.serve_management_connection is not None
         await connection.read_exactly(len(hello.padding))
         if hello.is_probe:
+            if hello.epoch:
+                await connection.write_all(exchange.create_challenge())
+                exchange.verify_proof(await connection.read_exactly(handshake.PROOF_SIZE))
             free_share = 0 if self._viewer_load is None else self._viewer_load.get_signed_share()
             if hello.epoch and self._viewer_load and not self._viewer_load.reserve_capacity(hello.epoch - 1):
                 free_share = 0
-            answer = handshake.encode_probe_answer(free_share)
-            await connection.write_all(hello.padding + (answer if self.is_ready() else handshake.NOT_READY_ANSWER))
+            answer = handshake.encode_probe_answer(free_share if self.is_ready() else None)
+            await connection.write_all(hello.padding + exchange.seal_message(answer))
             return False
 
         async def write_within_reservation(data: bytes) -> None:
@@ -350,10 +350,13 @@ async def _send_hello(connection: PlainConnection, exchange: Handshake, hello: H
     await connection.read_exactly(len(hello.padding))
 
 
+async def _answer_challenge(connection: PlainConnection, exchange: Handshake) -> None:
+    exchange.verify_proof(await connection.read_exactly(handshake.CHALLENGE_SIZE))
+    await connection.write_all(exchange.create_confirmation())
+
+
 def _create_listener(address: str) -> socket.socket:
     try:
-        listener = create_listener(address, socket.SOMAXCONN)
+        return create_listener(address, socket.SOMAXCONN)
     except OSError as error:
         raise OperationError(f"cannot listen on {address}: {error}") from error
-    listener.setblocking(False)
-    return listener
