@@ -87,3 +87,13 @@ async def test_revocation_ends_the_active_and_the_standby_publisher():
         with pytest.raises(RequestError, match="401 unauthorized"):
             await asyncio.wait_for(active, 5)
         assert (await asyncio.wait_for(standby, 5), data_plane.last_sequence) == (401, last_sequence)
+
+
+async def test_revocation_does_not_abort_a_publisher_that_has_just_ended():
+    async with serve_fake_node(FakeDataPlane("origin-1")) as node:
+        errors = []
+        task = asyncio.create_task(node.api._revocations.watch_publisher("publish-token", errors.append))
+        await asyncio.sleep(0)
+        task.cancel()
+        node.data_plane.rotate_credential("publish", hash_token("second"), 0)
+        assert errors == []

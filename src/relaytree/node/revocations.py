@@ -21,24 +21,28 @@ class Revocations:
         self, plan: NodePlan, authorizer: Authorizer, confirmations: EpochConfirmations, pool: WorkerPool
     ) -> None:
         self._authorizer, self._confirmations, self._pool = authorizer, confirmations, pool
-        self._publishers: dict[Callable[[HttpError], None], bytes] = {}  # The credential id, by the abort function.
+        # The credential id and the abort function, by the task that the end of the request cancels.
+        self._publishers: dict[asyncio.Task[None], tuple[bytes, Callable[[HttpError], None]]] = {}
         plan.credential_callbacks.append(self._end_revoked_requests)
 
     async def watch_publisher(self, token: str, abort_request: Callable[[HttpError], None]) -> None:
         """Implements `publishing.CheckToken`. The publisher starts at once, because it must not need a planner."""
         request_time_s = time.time()
         try:
-            self._publishers[abort_request] = self._authorizer.verify_token(token).credential_id
+            credential_id = self._authorizer.verify_token(token).credential_id
         except InvalidTokenError as error:  # An epoch has arrived since the first check.
             abort_request(HttpError(401, _REFUSAL.reason, str(error)))
             return
+        task = asyncio.current_task()
+        assert task is not None
+        self._publishers[task] = credential_id, abort_request
         try:
             await self._confirmations.wait_until_current()
             if self._authorizer.was_token_revoked(token, request_time_s):
                 abort_request(HttpError(401, _REFUSAL.reason, "the token was revoked before the request began"))
             await asyncio.Future()
         finally:
-            self._publishers.pop(abort_request, None)
+            del self._publishers[task]
 
     def watch_stream(self, transport: WorkerTransport, credential_id: bytes) -> None:
         """Call this after a viewer's admission, during which the credential may have been revoked."""
@@ -50,9 +54,8 @@ class Revocations:
             transport.handle_stream_failure(_REFUSAL)
 
     def _end_revoked_requests(self) -> None:
-        for abort_request, credential_id in list(self._publishers.items()):
-            if self._authorizer.is_revoked(credential_id):
-                del self._publishers[abort_request]
+        for task, (credential_id, abort_request) in self._publishers.items():
+            if not task.cancelling() and self._authorizer.is_revoked(credential_id):
                 abort_request(HttpError(401, _REFUSAL.reason, _REFUSAL.message))
         for worker in self._pool.list_workers():
             for transport in list(worker.transports.values()):

@@ -11,6 +11,7 @@ from aiohttp import web
 from relaytree.runtime.request_pacer import RequestPacer
 
 _RESPONSE_BYTE_DURATION_S = 2e-9  # An estimate for its copies and its encryption, which follow the handler.
+_MAX_STEP_DURATION_S = 0.1  # A longer step, as with a garbage collection, must not make later requests time out.
 
 _Result = TypeVar("_Result")
 
@@ -52,7 +53,8 @@ class RouteBudget:
                 return result
             finally:
                 if is_charged:
-                    self._pacer.record_work(duration_s := time.thread_time() - start_time_s)
+                    duration_s = time.thread_time() - start_time_s
+                    self._pacer.record_work(min(duration_s, _MAX_STEP_DURATION_S))
                     self._record_work(duration_s)
                 is_charged, argument = not self._is_streaming, None
             try:
