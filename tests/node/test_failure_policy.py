@@ -62,6 +62,13 @@ async def test_error_in_a_viewers_request(exit_statuses, monkeypatch, raise_erro
     assert bool(exit_statuses) == (raise_error is raise_in_core)
 
 
+async def test_error_in_the_answer_to_a_refused_viewer_only_closes_its_connection(exit_statuses, monkeypatch):
+    async with serve_live_edge() as edge:
+        monkeypatch.setattr(edge.node.api._server, "encode_error", raise_outside_core)
+        assert await fetch_status("GET", f"{edge.node.url}{FRAMES_PATH}") == 500
+    assert not exit_statuses
+
+
 async def test_error_in_a_background_task_stops_the_node(exit_statuses, monkeypatch):
     monkeypatch.setattr(invitations, "CHECK_INTERVAL_S", 0)
     monkeypatch.setattr(invitations.Invitations, "invite_viewers", raise_outside_core)

@@ -1,3 +1,4 @@
+import base64
 import time
 
 import jwt
@@ -100,3 +101,16 @@ def test_only_a_rotation_without_overlap_to_another_value_revokes_a_credential(r
             credentials = rotate_credential(credentials, "view", rotation, 10.0 * index)
             credential_ids[2:] = credential_ids[2:] * (not is_staged) + [authorizer.verify_token(token).credential_id]
     assert list(map(authorizer.is_revoked, credential_ids)) == [is_revoked, False, False, False]
+
+
+@pytest.mark.parametrize(
+    "header",
+    [rb'{"alg":"ES256","crit":["quoted\ud800"]}', b'{"alg":["quoted"]}', b'{"alg":"ES256","kid":1}', b"[" * 5000],
+    ids=["surrogate", "list", "number", "nested"],
+)
+def test_error_quotes_nothing_of_an_unverified_token(header: bytes) -> None:
+    """TO1 and TO2."""
+    token = b".".join(base64.urlsafe_b64encode(part).rstrip(b"=") for part in (header, b"{}", bytes(64))).decode()
+    with pytest.raises(InvalidTokenError) as error:
+        AUTHORIZER.verify_token(token)
+    assert "quoted" not in str(error.value)

@@ -7,7 +7,8 @@ import time
 from collections import Counter
 from collections.abc import Awaitable, Callable
 from dataclasses import dataclass
-from typing import TypeVar, cast, get_args
+from functools import partial
+from typing import Any, TypeVar, cast, get_args
 
 import msgspec
 import structlog
@@ -32,7 +33,7 @@ from relaytree.runtime.request_bodies import report_body_errors
 from relaytree.runtime.request_pacer import RequestPacer
 from relaytree.runtime.request_reserve import RequestReserve
 from relaytree.runtime.route_budgets import RouteBudget
-from relaytree.runtime.tasks import escalate_core_error
+from relaytree.runtime.tasks import report_client_error
 
 Handler = Callable[[web.Request], Awaitable[web.StreamResponse]]
 
@@ -101,6 +102,7 @@ class HttpError(Exception):
     """Raised by a handler to answer with `status` and the body `{"reason": ..., "message": ...}`."""
 
     def __init__(self, status: int, reason: str, message: str) -> None:
+        message = message.encode(errors="backslashreplace").decode()  # It may quote bytes that are not UTF-8.
         super().__init__(f"HTTP {status} {reason}: {message}")
         self.status, self.reason, self.message = status, reason, message
 
@@ -167,10 +169,7 @@ class HttpServer:
         self._metrics_pacer, self._metrics_text = RequestPacer(_MAX_METRICS_SHARE), b""
         self._rejection_log_bucket, self._unlogged_rejection_count = _create_request_bucket(limits), 0
         self._publisher_routes: set[web.AbstractRoute] = set()
-        self._application = web.Application(
-            middlewares=[web.middleware(lambda request, handler: self._handle_request(request, handler))],
-            client_max_size=limits.max_body_size_bytes,
-        )
+        self._application = web.Application(client_max_size=limits.max_body_size_bytes)
         self._application[_BODY_TIMEOUT_KEY] = limits.idle_timeout_s
         self._cors_resources: set[web.AbstractResource | None] = set()
         self._preflight_paths: set[str] = set()
@@ -254,6 +253,8 @@ class HttpServer:
         descriptor_limit = raise_descriptor_limit()
         max_connection_count = min(self.limits.max_connection_count, descriptor_limit - RESERVED_DESCRIPTOR_COUNT)
         await self._runner.setup()
+        server = cast(Any, self._runner.server)  # A middleware would not cover the answer to an Expect header.
+        server.request_handler = partial(self._handle_request, handler=server.request_handler)
         free_connection_count = 0  # A lower bound.
 
         limit_refusal = Refusal("connection_limit", f"all {max_connection_count} HTTP connections are in use")
@@ -426,9 +427,15 @@ class HttpServer:
             status, reason = error.status, error.reason.lower().replace(" ", "_")
             message = f"{request.method} {request.path[:200]}: {error.text}"
             allow_header = {name: error.headers[name] for name in (hdrs.ALLOW,) if name in error.headers}
-        except Exception as error:
-            escalate_core_error(error)
+        except ConnectionError:
             raise
+        except Exception as error:
+            report_client_error("request_failed", error)
+            status, reason, message = (
+                500,
+                "internal_server_error",
+                "the request has failed; the process's log has details",
+            )
         _, headers, body = self.encode_error(HttpError(status, reason, message))
         if not has_epoch and request.path == _STATUS_PATH:
             body = msgspec.json.encode({"reason": reason, "message": message} | self._initial_status)
@@ -507,9 +514,10 @@ async def _pace_request(pacer: RequestPacer, verification_duration_s: float) -> 
 
 def describe_error(error: Exception) -> tuple[int, str, str]:
     """Return the status, the reason and the message."""
-    if isinstance(error, HttpError):
-        return error.status, error.reason, error.message
-    return (503, "unavailable", str(error)) if isinstance(error, OperationError) else (400, "bad_request", str(error))
+    if not isinstance(error, HttpError):
+        status, reason = (503, "unavailable") if isinstance(error, OperationError) else (400, "bad_request")
+        error = HttpError(status, reason, str(error))
+    return error.status, error.reason, error.message
 
 
 async def _answer_preflight(request: web.Request) -> web.Response:

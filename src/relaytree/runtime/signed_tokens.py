@@ -1,6 +1,5 @@
 """JSON Web Tokens (RFC 7519). Only asymmetric algorithms are accepted, so no node can issue a token."""
 
-import contextlib
 import functools
 from collections.abc import Iterable
 from typing import Annotated, Literal, cast
@@ -70,15 +69,19 @@ def sign_token(claims: Claims, private_key_pem: bytes) -> str:
 
 def verify_signed_token(token: str, public_key_pems: Iterable[str]) -> tuple[Claims, str]:
     """Return the claims, and the one of `public_key_pems` that has signed them."""
-    try:
-        for pem in public_key_pems:
-            with contextlib.suppress(jwt.InvalidSignatureError, jwt.InvalidAlgorithmError):
-                # An issuer's clock may be ahead of this one, so `iat` can be in the future.
-                payload = jwt.decode(token, _load_public_key(pem), options={"verify_iat": False, "verify_aud": False})
-                claims = msgspec.convert(payload, Claims)
-                if not (claims.has_audience(AUDIENCE) or claims.is_srt_only()):
-                    raise jwt.InvalidAudienceError(f"aud names neither {AUDIENCE}, nor {SRT_AUDIENCE} for one channel")
-                return claims, pem
-    except (jwt.PyJWTError, msgspec.ValidationError, UnicodeError) as error:
-        raise InvalidTokenError(f"the signed token is invalid: {error}") from error
+    for pem in public_key_pems:
+        key = _load_public_key(pem)
+        try:
+            # An issuer's clock may be ahead of this one, so `iat` can be in the future.
+            claims = msgspec.convert(jwt.decode(token, key, options={"verify_iat": False, "verify_aud": False}), Claims)
+        except (jwt.InvalidSignatureError, jwt.InvalidAlgorithmError):
+            continue
+        except (jwt.ExpiredSignatureError, jwt.ImmatureSignatureError, msgspec.ValidationError) as error:
+            raise InvalidTokenError(f"the signed token is invalid: {error}") from error
+        except Exception as error:  # Anybody can write the header. The library's errors quote it, and have any type.
+            raise InvalidTokenError("the signed token is invalid: its header or a claim is malformed") from error
+        if not (claims.has_audience(AUDIENCE) or claims.is_srt_only()):
+            message = f"aud names neither {AUDIENCE}, nor {SRT_AUDIENCE} with the role publish and a channel"
+            raise InvalidTokenError(f"the signed token is invalid: {message}")
+        return claims, pem
     raise UnknownTokenError("the token is signed by no current key")

@@ -8,6 +8,8 @@
 """
 
 import asyncio
+import math
+import time
 import traceback
 from collections.abc import Coroutine
 from typing import Any, TypeVar
@@ -15,9 +17,11 @@ from typing import Any, TypeVar
 import structlog
 
 _CORE_PACKAGE_PREFIX = "relaytree.node.core."
+_LOG_INTERVAL_S = 1.0  # For each kind of error, which a client can repeat.
 
 _Result = TypeVar("_Result")
 _tasks: set[asyncio.Task[Any]] = set()  # The event loop has only weak references.
+_log_times_s: dict[tuple[str, type], float] = {}
 _logger = structlog.get_logger()
 
 
@@ -44,7 +48,9 @@ def escalate_core_error(error: Exception) -> None:
 def report_client_error(event: str, error: Exception) -> None:
     """Log an unexpected `error` of one client's input. Its text may quote a token, so the log has only its location."""
     escalate_core_error(error)
-    _logger.error(event, error=type(error).__name__, stack="".join(traceback.format_tb(error.__traceback__)))
+    if (now_s := time.monotonic()) >= _log_times_s.get(key := (event, type(error)), -math.inf) + _LOG_INTERVAL_S:
+        _log_times_s[key] = now_s
+        _logger.error(event, error=type(error).__name__, stack="".join(traceback.format_tb(error.__traceback__)))
 
 
 def _finish_task(task: asyncio.Task[Any]) -> None:

@@ -162,6 +162,15 @@ class StreamProtocol(asyncio.Protocol):
 
     async def _handle_request(self, request: StreamRequest, permission: Permission | None) -> None:
         try:
+            await self._serve_request(request, permission)
+        except Exception as error:
+            report_client_error("stream_request_failed", error)
+            self.transport.close()
+        finally:
+            self._task = None
+
+    async def _serve_request(self, request: StreamRequest, permission: Permission | None) -> None:
+        try:
             if (location := await self._authorize_and_open_stream(request, permission)) is not None:
                 self.answer_request(
                     request.is_persistent, 307, {"Location": location, "Cache-Control": "no-store"}, b""
@@ -173,11 +182,6 @@ class StreamProtocol(asyncio.Protocol):
             if status == 503:
                 self._server.view_reserve.record_refusal(request.channel_name, time.monotonic())
             self.answer_request(request.is_persistent, status, headers, body, request.is_head)
-        except Exception as error:
-            report_client_error("stream_request_failed", error)
-            self.transport.close()
-        finally:
-            self._task = None
 
     async def _authorize_and_open_stream(self, request: StreamRequest, permission: Permission | None) -> str | None:
         token, duration_s = read_token(request.authorization, request.url), 0.0
