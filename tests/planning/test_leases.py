@@ -1,13 +1,17 @@
 """Leases cover the reservations, follow their tariff, and are billed in place of the reservations."""
 
+import dataclasses
+
 import numpy as np
 import pytest
 from msgspec.structs import replace
 
 from relaytree.model.plan_delta import apply_delta, compute_delta, compute_snapshot, decode_delta, encode_delta
+from relaytree.model.reports import NodeReport
 from relaytree.planning.bill import compute_plan_bill, list_leases
 from relaytree.planning.capacity.leases import HOLD_DURATION_S
 from relaytree.planning.settings import PlannerSettings
+from relaytree.planning.tables.saved_state import decode_state, encode_state
 from relaytree.planning.tariffs import Tariffs
 from tests.support.planning import EngineDriver, create_channel, create_topology, create_trunk, create_video_descriptors
 
@@ -129,3 +133,99 @@ def test_applied_sizes_lease_the_running_reservations_and_their_removal_ends_the
     driver.settle(40)
     assert list_leases(driver.plan) == []
     assert compute_plan_bill(driver.plan).total == pytest.approx(linear_bill.total, rel=0.01)
+
+
+@pytest.mark.parametrize("sizes_mbps", [(20, 1000), ()])
+@pytest.mark.parametrize("limits_kbps", [(900_000, 0, 0), (0, 900_000, 0), None])
+def test_temporary_rate_uses_only_what_is_leased(sizes_mbps, limits_kbps):
+    """`limits_kbps` is a `RateRequest`, or None for a speculative request."""
+    driver = EngineDriver(create_leased_topology(lease_sizes_mbps=sizes_mbps, min_term_s=1000), FEW_PAIRS, SETTINGS)
+    driver.settle()
+    lease, links = get_lease(driver.plan), driver.plan.links
+    targets = links["target"][links["source"] == 0].tolist()
+    field_name = "speculative_limits_kbps" if limits_kbps is None else "rate_requests"
+    requests = {field_name: dict.fromkeys(targets, limits_kbps or 900_000)}
+    driver.engine.handle_report(NodeReport(0, 1, driver.plan.epoch, **requests))
+    driver.run_for(2)
+    assert get_lease(driver.plan).reserved_mbps > 0.9 * lease.leased_mbps
+    driver.engine.handle_report(NodeReport(0, 1, driver.plan.epoch))
+    driver.settle()
+    assert list_leased_rates_mbps(driver.results)[-1] == lease.leased_mbps
+    assert get_lease(driver.plan).term_end_time_s == lease.term_end_time_s
+
+
+def apply_tariff(driver, **tariff):
+    driver.engine.set_topology(create_leased_topology(**tariff))
+    driver.settle()
+    return get_lease(driver.plan)
+
+
+def test_lower_commitment_lowers_the_lease_to_no_less_than_the_order_of_a_running_term():
+    tariff = {"lease_sizes_mbps": (10, 1000), "min_term_s": 1000}
+    driver = EngineDriver(create_leased_topology(**tariff), FEW_PAIRS, SETTINGS)
+    driver.settle()
+    end_time_s = get_lease(driver.plan).term_end_time_s
+    driver.set_viewers(FEW_PAIRS, 0)
+    for committed_mbps in (300, 200, 0):
+        assert apply_tariff(driver, committed_mbps=committed_mbps, **tariff).term_end_time_s == end_time_s
+    assert list_leased_rates_mbps(driver.results) == [10, 300, 200, 10]
+
+
+def test_lower_commitment_waits_for_the_release_of_temporary_rate():
+    driver = EngineDriver(create_leased_topology(lease_sizes_mbps=(1000,), committed_mbps=30), FEW_PAIRS, SETTINGS)
+    driver.settle()
+    links = driver.plan.links
+    requests = dict.fromkeys(links["target"][links["source"] == 0].tolist(), (900_000, 0, 0))
+    driver.engine.handle_report(NodeReport(0, 1, driver.plan.epoch, rate_requests=requests))
+    driver.run_for(1)
+    assert get_lease(driver.plan).reserved_mbps > 20
+    apply_tariff(driver, lease_sizes_mbps=(1000,), committed_mbps=20)
+    assert list_leased_rates_mbps(driver.results) == [30, 20]
+
+
+def test_other_sizes_replace_a_lease_only_after_its_term():
+    driver = EngineDriver(create_leased_topology(lease_sizes_mbps=(10,), min_term_s=100), FEW_PAIRS, SETTINGS)
+    driver.settle()
+    assert apply_tariff(driver, lease_sizes_mbps=(50,), min_term_s=100).leased_mbps == 10
+    driver.settle(140)
+    assert list_leased_rates_mbps(driver.results) == [10, 50]
+
+
+def test_applied_term_binds_a_lease_that_is_in_use():
+    driver = EngineDriver(create_leased_topology(lease_sizes_mbps=(10, 100)), MANY_PAIRS, SETTINGS)
+    driver.settle()
+    end_time_s = apply_tariff(driver, lease_sizes_mbps=(10, 100), min_term_s=1000).term_end_time_s
+    assert end_time_s == pytest.approx(1003, abs=1)
+    driver.set_viewers(MANY_PAIRS[2:], 0)
+    driver.settle(SETTLING_DURATION_S)
+    assert apply_tariff(driver, lease_sizes_mbps=(10, 100), min_term_s=1000).term_end_time_s == end_time_s
+    assert list_leased_rates_mbps(driver.results) == [100]
+
+
+@pytest.mark.parametrize("is_leader_replaced", [False, True])
+def test_hold_time_continues_across_an_apply_and_a_new_leader(is_leader_replaced):
+    driver = EngineDriver(create_leased_topology(lease_sizes_mbps=(10, 100)), MANY_PAIRS, SETTINGS)
+    driver.settle()
+    driver.set_viewers(MANY_PAIRS[2:], 0)
+    for _ in range(round(SETTLING_DURATION_S / 70)):
+        driver.settle(70)
+        if is_leader_replaced:
+            now_s, driver = driver.now_s, EngineDriver(driver.plan, FEW_PAIRS, SETTINGS)
+            driver.now_s = now_s
+        else:
+            driver.engine.set_topology(create_leased_topology(lease_sizes_mbps=(10, 100)))
+    driver.settle()
+    assert get_lease(driver.plan).leased_mbps == 10
+
+
+@pytest.mark.parametrize("committed_mbps", [0, 300])
+def test_lease_of_a_release_that_saved_only_the_table_keeps_its_rate_and_term(committed_mbps):
+    tariff = {"lease_sizes_mbps": (10, 100), "min_term_s": 1000}
+    driver = EngineDriver(create_leased_topology(**tariff), MANY_PAIRS, SETTINGS)
+    driver.settle()
+    lease = apply_tariff(driver, committed_mbps=committed_mbps, **tariff)
+    planner_state = encode_state(replace(decode_state(driver.plan.planner_state), leases=[]))
+    successor = EngineDriver(dataclasses.replace(driver.plan, planner_state=planner_state), FEW_PAIRS, SETTINGS)
+    successor.settle(SETTLING_DURATION_S)
+    assert list_leased_rates_mbps(successor.results) == [lease.leased_mbps]
+    assert get_lease(successor.plan).term_end_time_s == lease.term_end_time_s

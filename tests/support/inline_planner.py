@@ -1,6 +1,7 @@
 """A leading `PlannerReplica` whose log is in memory, and whose worker runs in the test's process and can stall."""
 
 import asyncio
+import time
 from contextlib import asynccontextmanager
 from types import SimpleNamespace
 
@@ -39,11 +40,14 @@ class InlinePlanner:
         self.replica = PlannerReplica(topology, PlannerSettings(), EventLog(None, "planner-1"))
         self.worker = self.replica.planning.first_worker = InlineWorker()
         self.plans = {}  # By epoch.
-        self._last_epoch = 0
+        self._last_epoch, self._entry_time_s, self._proposal_time_s = 0, None, time.monotonic()
+
+    def get_last_entry_time(self):
+        return self._entry_time_s, time.monotonic() - self._proposal_time_s
 
     async def propose(self, epoch, payload):
         assert epoch == self._last_epoch + 1, f"proposed epoch {epoch} does not follow epoch {self._last_epoch}"
-        self._last_epoch = epoch
+        self._last_epoch, self._entry_time_s, self._proposal_time_s = epoch, time.time(), time.monotonic()
         await self.replica.apply_entry(entry := SimpleNamespace(epoch=epoch, epoch_hash=str(epoch), payload=payload))
         self.plans[epoch] = self.replica.saved.plan
         return entry

@@ -33,6 +33,7 @@ from relaytree.planning.capacity_migration import CapacityMigration
 from relaytree.planning.demand.reported_routes import ReportedRoutes
 from relaytree.planning.epoch_schedule import Cause, Schedule, Timers
 from relaytree.planning.follower import PlanFollower
+from relaytree.planning.lease_times import shift_lease_times
 from relaytree.planning.moves.overlaps import Moves
 from relaytree.planning.origins.failover import OriginFailover, OriginInputs
 from relaytree.planning.origins.tree_moves import set_active_origins
@@ -310,6 +311,13 @@ class PlanningEngine:
         if abs(offset_s - self._unix_time_offset_s) > _MAX_CLOCK_DRIFT_S:
             self._unix_time_offset_s = offset_s
             self._schedule.add_cause(Cause.DEMAND)
+
+    def shift_lease_times(self, step_s: float) -> None:
+        """Move the leases' Unix times with a step of the wall clock, so that their remaining durations stay."""
+        if (plan := shift_lease_times(self.plan, step_s)) is not self.plan:
+            self.plan = plan
+            self._planner.leases.restore_plan(plan)
+            self.request_epoch()
 
     def set_topology(self, topology: Topology) -> None:
         """Replace the topology by one with the same site, node and channel indexes, and possibly more."""
@@ -793,7 +801,7 @@ class PlanningEngine:
         temporary_kbps = self._temporary_rates.grant_limits(network, editor.now_s)
         early_kbps = self._failover.add_early_links(network)
         resume_kbps = compute_resume_rates_kbps(network, planner.disconnected_pairs, editor.now_s)
-        planner.leases.set_time(editor.now_s, editor.now_s + self._unix_time_offset_s)
+        planner.leases.set_time(editor.now_s + self._unix_time_offset_s)
         links, components_kbps, self._is_raise_waiting = issue_reservations(
             network,
             planner.leases,

@@ -81,6 +81,7 @@ class PlanFollower:
             saved_state = decode_state(plan.planner_state)
             self._planner.slow_links.set_saved_retentions(saved_state.slow_retentions)
             own_state = decode_state(self._planner.encode_state())
+            own_state.leases = saved_state.leases  # The engine restores them when it leads.
             followed_state = msgspec.structs.replace(own_state, lanes=saved_state.lanes, trees=saved_state.trees)
             if saved_state.lanes is None or followed_state != saved_state:
                 return False

@@ -120,7 +120,7 @@ class Planner:
         """Adopt the leases of `saved_plan`, whose reservations are restored. The trunks without either are closed."""
         network = self.network
         if network.tariffs.has_leases:
-            self.leases.restore_table(saved_plan.leases)
+            self.leases.restore_plan(saved_plan)
             reserved_kbps = network.sum_by_trunk(network.state.ledger["reserved_kbps"][: network.link_count])
             is_unused = (network.lease_targets_kbps == 0) & (reserved_kbps == 0)
             self.graph.close_trunks(is_unused & self.editor.is_lease_aware)
@@ -131,7 +131,7 @@ class Planner:
         state.disconnected_channels = self.disconnected_pairs.channel_bitmaps
         state.retained_nodes, state.slow_resources = self.lost_origins.node_bitmaps, self.slow_links.list_saved_rows()
         state.lanes, state.slow_retentions = self.lanes.saved_lanes, self.slow_links.saved_retentions
-        state.interrupted_resources = self.drains.interrupted
+        state.interrupted_resources, state.leases = self.drains.interrupted, self.leases.list_saved_rows()
         state.event_source_sites = self._event_substitutes.saved_source_sites
         if state != self._saved_state:
             self._saved_state, self._encoded_state = state, encode_state(state)

@@ -26,6 +26,8 @@ class Tariffs:
             self.sizes_kbps[index, : len(trunk.lease_sizes_mbps)] = trunk.lease_sizes_mbps
         self.sizes_kbps = (1000 * self.sizes_kbps).round(6)
         self.has_sizes: NDArray[np.bool_] = np.any(self.sizes_kbps > 0, axis=1)
+        # These trunks' leases outlast their reservations.
+        self.has_history: NDArray[np.bool_] = self.has_sizes | (self.terms_s > 0)
         self._steps_kbps = np.where(self.has_sizes, self.sizes_kbps.max(axis=1, initial=0), 1.0)
 
     def round_up(self, rates_kbps: _Floats, trunks: Any = slice(None)) -> _Floats:

@@ -100,6 +100,7 @@ class BilledLog:
         self._late_epochs, self._is_charge_estimated = LateEpochs(frontend_count), False
         # The monotonic time at which the last entry was proposed. It arrives much later at a paused or cut-off replica.
         self._proposal_time_s = math.inf
+        self._entry_time_s: float | None = None  # Its Unix time.
 
     async def run(self, log: ReplicaService) -> None:
         self._log = log
@@ -107,10 +108,14 @@ class BilledLog:
             tasks.create_task(self._replica.run(self))
             tasks.create_task(supervise_tasks(self._sample_demand, self._timeline.compress_entries))
 
+    def get_last_entry_time(self) -> tuple[float | None, float | None]:
+        if (age_s := self._log.get_last_entry_age_s()) is not None:
+            age_s = max(age_s, time.monotonic() - self._proposal_time_s)
+        return self._entry_time_s, age_s
+
     async def propose(self, epoch: int, payload: bytes) -> object | None:
         shares, self._unsaved_shares = self._unsaved_shares, None
-        if (elapsed_s := self._log.get_last_entry_age_s()) is not None:
-            elapsed_s = max(elapsed_s, time.monotonic() - self._proposal_time_s)
+        _, elapsed_s = self.get_last_entry_time()
         problems = self.problems.encode_rows() if self.problems.has_unsaved_changes() else None
         replica = self._replica
         correction = self._late_epochs.find_correction(replica.receipts, self._ledger.corrected_epoch, time.monotonic())
@@ -137,6 +142,7 @@ class BilledLog:
             self.problems.load_saved_rows(payload.problems)
         elapsed_s = math.inf if payload.elapsed_s is None else payload.elapsed_s
         self._proposal_time_s = min(self._proposal_time_s + elapsed_s, time.monotonic())
+        self._entry_time_s = entry.time_s
         async with self._ledger_lock:
             await self._replica.apply_entry(msgspec.structs.replace(entry, payload=payload.delta))
             self._is_charge_estimated = False
@@ -159,6 +165,7 @@ class BilledLog:
         async with self._ledger_lock:
             await self._replica.load_snapshot(epoch, epoch_hash, snapshot.plan)
             self._ledger = Ledger.decode(snapshot.ledger)
+            self._entry_time_s = self._ledger.time_s
             # Across a skip, epochs may be lost, and the duration rests on wall clocks if the machines have rebooted.
             self._is_charge_estimated = (skip := self._replica.saved.skip) is not None and skip.epoch == epoch
             if skip != previous_skip:

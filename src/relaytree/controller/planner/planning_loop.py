@@ -31,8 +31,9 @@ from relaytree.model.lost_epochs import EpochSkip
 from relaytree.model.node_plan import OriginStart
 from relaytree.model.origin_assignment import SuccessorStatus
 from relaytree.model.plan import Plan
-from relaytree.model.plan_delta import PlanDelta, compute_snapshot, encode_delta
+from relaytree.model.plan_delta import PlanDelta, compute_delta, compute_snapshot, encode_delta
 from relaytree.model.topology import Topology
+from relaytree.planning.lease_times import LeaseClock, shift_lease_times
 from relaytree.planning.settings import PlannerSettings
 from relaytree.runtime.logs import EventLog
 
@@ -50,6 +51,9 @@ _logger = structlog.get_logger()
 
 class EpochLog(Protocol):
     async def propose(self, epoch: int, payload: bytes) -> object | None: ...
+
+    def get_last_entry_time(self) -> tuple[float | None, float | None]:
+        """Return the Unix time of the last saved epoch and its age, each None if it is unknown."""
 
 
 @dataclass(eq=False)
@@ -93,6 +97,7 @@ class PlanningLoop:
         self._is_direct_epoch_due = asyncio.Event()
         self._is_saving_direct_epoch = False
         self._may_start_engine = False  # The current leadership has saved its first epoch and has lost no proposal.
+        self._lease_clock = LeaseClock(0.0, 0.0, None, None)  # Each leadership's first epoch replaces it.
 
     @property
     def is_worker_ready(self) -> bool:
@@ -260,6 +265,9 @@ class PlanningLoop:
             if not self.is_leader or (self._may_start_engine and not is_requested):
                 continue
             leadership_count, plan = self._leadership_count, self._saved.plan
+            if not self._may_start_engine:
+                now_s = time.monotonic()
+                self._lease_clock = LeaseClock(time.time() - now_s, now_s, *log.get_last_entry_time())
             self._is_saving_direct_epoch = True
             is_saved = plan is None or await self._save_direct_epoch(log, plan)
             self._is_saving_direct_epoch = False
@@ -274,14 +282,20 @@ class PlanningLoop:
             if node not in plan.origin_starts or plan.origin_starts[node].incarnation != incarnation
         }
         self._origin_incarnations, self._epoch_requests = {}, []
-        # A log that begins with a skip entry has no topology yet.
-        delta = compute_snapshot(plan) if self._saved.skip == EpochSkip(0, plan.epoch) else PlanDelta(epoch)
+        clock = self._lease_clock
+        step_s = clock.compute_step_s(clock.saved_offset_s, time.time() - time.monotonic())
+        shifted_plan = shift_lease_times(plan, step_s)
+        if self._saved.skip == EpochSkip(0, plan.epoch):  # A log that begins with a skip entry has no topology yet.
+            delta = compute_snapshot(shifted_plan)
+        else:
+            delta = PlanDelta(epoch) if shifted_plan is plan else compute_delta(plan, shifted_plan)
         if (directives := plan.directives.add_credentials(self.credentials)) != plan.directives:
             delta = msgspec.structs.replace(delta, directives=directives)
         entry = encode_delta(
             msgspec.structs.replace(delta, epoch=epoch, origin_starts=origin_starts, time_s=time.time())
         )
         is_saved = await log.propose(epoch, entry) is not None
+        clock.saved_offset_s += step_s * is_saved
         _resolve_requests(requests, epoch if is_saved else None)
         return is_saved
 
@@ -337,7 +351,7 @@ class PlanningLoop:
         await worker.call(WorkerState.start_engine, self._new_reports.take_batch())
 
     async def _plan_epochs(self, worker: WorkerProcess, log: EpochLog, has_engine: bool) -> None:
-        epoch = self._saved.epoch
+        epoch, clock, lease_offset_s = self._saved.epoch, self._lease_clock, self._lease_clock.saved_offset_s
         engine_run = self._engine_run = _EngineRun()
         try:
             if epoch == 0:
@@ -359,6 +373,8 @@ class PlanningLoop:
                     crashed_nodes=self._crashed_nodes,
                     successor_status=self._successor_status,
                 )
+                inputs.lease_clock_step_s = clock.compute_step_s(lease_offset_s, inputs.unix_time_offset_s)
+                lease_offset_s += inputs.lease_clock_step_s
                 engine_run.included_requests += self._epoch_requests + engine_run.requests
                 self._origin_incarnations, self._epoch_requests, engine_run.requests = {}, [], []
                 start_time_s = time.monotonic()
@@ -368,7 +384,7 @@ class PlanningLoop:
                     has_backlog = self._new_reports.has_waiting_reports
                     await self._wait_for_input(min(delay_s, TICK_INTERVAL_S) if has_backlog else delay_s)
                 elif engine_run is self._engine_run and await log.propose(epoch + 1, entry) is not None:
-                    epoch += 1
+                    epoch, clock.saved_offset_s = epoch + 1, lease_offset_s
                     _resolve_requests(engine_run.included_requests, epoch)
                 elif engine_run is self._engine_run:
                     self._may_start_engine = False

@@ -53,6 +53,8 @@ class PlanningInputs:
     partitioned_nodes: frozenset[int] = frozenset()
     crashed_nodes: frozenset[int] = frozenset()
     successor_status: SuccessorStatus = field(default_factory=SuccessorStatus)
+    unix_time_offset_s: float = field(default_factory=lambda: time.time() - time.monotonic())
+    lease_clock_step_s: float = 0.0  # From `LeaseClock.compute_step_s`.
 
 
 class StepResult(NamedTuple):
@@ -138,7 +140,8 @@ class WorkerState:
         if inputs.is_epoch_required:
             engine.request_epoch()
         engine.set_verdict_likely(inputs.is_verdict_likely, time.monotonic())
-        engine.set_unix_time_offset(time.time() - time.monotonic())
+        engine.set_unix_time_offset(inputs.unix_time_offset_s)
+        engine.shift_lease_times(inputs.lease_clock_step_s)
         result = engine.compute_plan(time.monotonic())
         if result is not None:
             delta = compute_delta(self.plan, result.plan)

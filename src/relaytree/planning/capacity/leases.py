@@ -3,15 +3,15 @@
 A lease covers the reservations of every epoch. It rises in the epoch in which the promised rates require that, so it
 precedes the traffic by the join headroom. It falls after its term, when a lower one has sufficed for `HOLD_DURATION_S`.
 A fall has two phases: the reservations are limited to the *target*, and the lease follows when they are released.
+The target is the larger of the commitment and the *ordered* rate, which the planner has chosen.
 """
-
-import math
 
 import numpy as np
 
-from relaytree.model.plan import LEASE_DTYPE, Table
+from relaytree.model.plan import LEASE_DTYPE, Plan, Table
 from relaytree.planning.steiner.graph import Floats
 from relaytree.planning.tables.network import Network
+from relaytree.planning.tables.saved_state import SavedLease, decode_state
 
 HOLD_DURATION_S = 120.0
 # A lower lease suffices only while the promised rates leave this share of it free.
@@ -20,57 +20,75 @@ _MIN_PREPAID_TERM_S = 3600.0
 
 
 class Leases:
-    """Call `limit_reservations` and then `record_reservations` for each epoch."""
+    """Call `limit_reservations` and then `record_reservations` for each epoch. All its state is in the plan."""
 
     def __init__(self, network: Network) -> None:
         self._network, self._tariffs, trunks = network, network.tariffs, network.trunks
         self._order = np.lexsort((trunks["target_site"], trunks["source_site"]))
-        self._has_history = self._tariffs.has_sizes | (self._tariffs.terms_s > 0)
-        # When each target was last required, and the highest requirement since then.
-        self._required_times_s, self._peak_kbps = np.full(len(trunks), math.inf), np.zeros(len(trunks))
-        self._now_s = self._unix_time_s = 0.0
-        self.restore_table(np.empty(0, LEASE_DTYPE))
+        self._unix_time_s = 0.0
+        self._clear_leases()
 
-    def restore_table(self, saved_leases: Table) -> None:
-        """Adopt `Plan.leases`. Its topology may have other trunks and tariffs."""
-        state, trunk_count = self._network.state, len(self._network.trunks)
-        leased_kbps, end_times_s = np.zeros((2, len(state.hops)))
-        hops = state.hop_indexes[saved_leases["source_site"], saved_leases["target_site"]]
-        leased_kbps[hops], end_times_s[hops] = saved_leases["leased_kbps"], saved_leases["term_end_time_s"]
-        self._term_end_times_s = end_times_s[:trunk_count] * self._has_history
-        self._leased_kbps = self._tariffs.round_up(leased_kbps[:trunk_count] * self._has_history)
-        self._network.lease_targets_kbps[:] = self._leased_kbps
+    def _clear_leases(self) -> None:
+        trunk_count = len(self._network.trunks)
+        self._leased_kbps, self._ordered_kbps, self._term_end_times_s, self._terms_s = np.zeros((4, trunk_count))
+        # Since when a lower order has sufficed, and the highest such order. The time is infinite while none does.
+        self._hold_start_times_s, self._lower_kbps = np.full(trunk_count, np.inf), np.zeros(trunk_count)
+
+    def restore_plan(self, plan: Plan) -> None:
+        """Adopt the leases of `plan`. Its topology may have other trunks and tariffs."""
+        self._clear_leases()
+        indexes = {trunk.sites: index for index, trunk in enumerate(self._network.topology.trunks)}
+        old_trunks = {trunk.sites: trunk for trunk in plan.topology.trunks}
+        saved_leases = {(row.source_site, row.target_site): row for row in decode_state(plan.planner_state).leases}
+        for source, target, leased_kbps, end_time_s in plan.leases.tolist():
+            if (index := indexes.get((source, target))) is None or not self._tariffs.has_history[index]:
+                continue
+            if (row := saved_leases.get((source, target))) is None:  # A mere commitment, or from an earlier release.
+                trunk = old_trunks.get((source, target), self._network.topology.trunks[index])
+                is_ordered = leased_kbps > round(1000 * trunk.committed_mbps, 6)
+                row = SavedLease(source, target, leased_kbps * is_ordered, trunk.min_term_s, np.inf, 0.0)
+            self._leased_kbps[index], self._term_end_times_s[index] = leased_kbps, end_time_s
+            self._ordered_kbps[index], self._terms_s[index] = row.ordered_kbps, row.term_s
+            self._hold_start_times_s[index], self._lower_kbps[index] = row.hold_start_time_s, row.lower_kbps
+        self._leased_kbps = np.maximum(self._leased_kbps, self._update_targets())
 
     def get_prepaid_kbps(self) -> Floats:
         """Return the rates that stay billed, whatever the routes are: commitments, and leases with a long term."""
         is_bound = self._term_end_times_s > self._unix_time_s + _MIN_PREPAID_TERM_S
-        return np.maximum(self._tariffs.committed_kbps, self._leased_kbps * is_bound)
+        return np.maximum(self._tariffs.committed_kbps, self._ordered_kbps * is_bound)
 
-    def set_time(self, now_s: float, unix_time_s: float) -> None:
-        self._now_s, self._unix_time_s = now_s, unix_time_s
+    def set_time(self, unix_time_s: float) -> None:
+        self._unix_time_s = unix_time_s
 
-    def limit_reservations(self, promised_kbps: Floats, reserved_kbps: Floats) -> Floats:
-        """Return the most that each trunk may reserve, for the promised rates and the last epoch's reservations."""
-        tariffs, targets_kbps = self._tariffs, self._network.lease_targets_kbps
-        required_kbps = np.where(tariffs.has_sizes, promised_kbps, reserved_kbps * self._has_history)
-        is_required = tariffs.round_up(required_kbps / (1 - _FALL_MARGIN)) >= targets_kbps
-        self._required_times_s = np.where(is_required, self._now_s, self._required_times_s.clip(max=self._now_s))
-        self._peak_kbps = np.maximum(self._peak_kbps, required_kbps) * ~is_required
-        is_falling = self._now_s >= self._required_times_s + HOLD_DURATION_S
-        is_falling &= self._unix_time_s >= self._term_end_times_s
-        targets_kbps[is_falling] = tariffs.round_up(self._peak_kbps / (1 - _FALL_MARGIN))[is_falling]
-        self._required_times_s[is_falling], self._peak_kbps[is_falling] = self._now_s, 0.0
-        np.maximum(targets_kbps, tariffs.round_up(required_kbps), out=targets_kbps)
-        return np.where(tariffs.has_sizes, np.floor(targets_kbps), np.inf)
+    def limit_reservations(self, required_kbps: Floats) -> Floats:
+        """Return the most that each trunk may reserve, given the rates that its lease must cover."""
+        tariffs, ordered_kbps, time_s = self._tariffs, self._ordered_kbps, self._unix_time_s
+        required_kbps, has_term_ended = required_kbps * tariffs.has_history, time_s >= self._term_end_times_s
+        # After its term, an order ends at once if an `apply` has removed its size, or has committed to as much.
+        ordered_kbps[has_term_ended & (self._round_up_order(ordered_kbps) != ordered_kbps)] = 0
+        lower_kbps = self._round_up_order(required_kbps / (1 - _FALL_MARGIN))
+        is_held = lower_kbps < ordered_kbps
+        self._hold_start_times_s = np.where(is_held, self._hold_start_times_s.clip(max=time_s), np.inf)
+        self._lower_kbps = np.maximum(self._lower_kbps, lower_kbps) * is_held
+        is_falling = has_term_ended & (time_s >= self._hold_start_times_s + HOLD_DURATION_S)
+        ordered_kbps[is_falling] = self._lower_kbps[is_falling]
+        self._hold_start_times_s[is_falling], self._lower_kbps[is_falling] = np.inf, 0.0
+        is_short = required_kbps > self._update_targets()
+        ordered_kbps[is_short] = tariffs.round_up(required_kbps)[is_short]
+        return np.where(tariffs.has_history, np.floor(self._update_targets()), np.inf)
 
     def record_reservations(self, reserved_kbps: Floats) -> None:
-        tariffs, targets_kbps = self._tariffs, self._network.lease_targets_kbps
-        leased_kbps = np.maximum(targets_kbps, tariffs.round_up(reserved_kbps * self._has_history))
-        has_risen = leased_kbps > self._leased_kbps
-        targets_kbps[has_risen] = leased_kbps[has_risen]
-        is_new_term = has_risen & (tariffs.terms_s > 0)
-        self._term_end_times_s[is_new_term] = self._unix_time_s + tariffs.terms_s[is_new_term]
-        self._leased_kbps = leased_kbps
+        tariffs, old_kbps, reserved_kbps = self._tariffs, self._leased_kbps, reserved_kbps * self._tariffs.has_history
+        # Reservations that are not released yet keep the former lease, also if that is no size.
+        covering_kbps = tariffs.round_up(reserved_kbps).clip(max=np.where(reserved_kbps <= old_kbps, old_kbps, np.inf))
+        self._leased_kbps = np.maximum(self._update_targets(), covering_kbps)
+        has_risen = self._leased_kbps > np.maximum(old_kbps, tariffs.committed_kbps)
+        self._ordered_kbps[has_risen] = self._leased_kbps[has_risen]
+        is_term_applied = (tariffs.terms_s > self._terms_s) & (self._ordered_kbps > tariffs.committed_kbps)
+        is_new_term = (has_risen & (tariffs.terms_s > 0)) | is_term_applied
+        end_times_s = np.maximum(self._term_end_times_s, self._unix_time_s + tariffs.terms_s)
+        self._term_end_times_s[is_new_term], self._terms_s = end_times_s[is_new_term], tariffs.terms_s
+        self._update_targets()
 
     def create_table(self) -> Table:
         """Return `Plan.leases`."""
@@ -81,3 +99,19 @@ class Leases:
         table["source_site"], table["target_site"] = trunks["source_site"], trunks["target_site"]
         table["leased_kbps"], table["term_end_time_s"] = self._leased_kbps[rows], self._term_end_times_s[rows]
         return table
+
+    def list_saved_rows(self) -> list[SavedLease]:
+        """Return `SavedState.leases`."""
+        if not self._tariffs.has_leases:
+            return []
+        rows, trunks = np.flatnonzero(self._tariffs.has_history & (self._leased_kbps > 0)), self._network.trunks
+        columns = self._ordered_kbps, self._terms_s, self._hold_start_times_s, self._lower_kbps
+        values = (column[rows].tolist() for column in (trunks["source_site"], trunks["target_site"], *columns))
+        return list(map(SavedLease, *values))
+
+    def _round_up_order(self, rates_kbps: Floats) -> Floats:
+        """Return the least order for each of `rates_kbps`, which is 0 within the commitment."""
+        return np.asarray(self._tariffs.round_up(rates_kbps) * (rates_kbps > self._tariffs.committed_kbps))
+
+    def _update_targets(self) -> Floats:
+        return np.maximum(self._tariffs.committed_kbps, self._ordered_kbps, out=self._network.lease_targets_kbps)

@@ -226,11 +226,16 @@ def _add_rate(request: Indexes, sums_kbps: Floats, rate_kbps: float) -> None:
 
 @inline_kernel
 def _compute_shares(
-    capacities_kbps: Floats, utilization: float, granted_kbps: Floats, requested_kbps: Floats, shares: Floats
+    capacities_kbps: Floats,
+    utilization: float,
+    leased_kbps: Floats,
+    granted_kbps: Floats,
+    requested_kbps: Floats,
+    shares: Floats,
 ) -> None:
     """Write the share of `requested_kbps` that each resource can grant, and clear those sums for the next class."""
     for resource, capacity_kbps in enumerate(capacities_kbps):
-        free_kbps = max(utilization * capacity_kbps - granted_kbps[resource], 0.0)
+        free_kbps = max(min(utilization * capacity_kbps, leased_kbps[resource]) - granted_kbps[resource], 0.0)
         shares[resource] = free_kbps / requested_kbps[resource] if requested_kbps[resource] > free_kbps else 1.0
         requested_kbps[resource] = 0
 
@@ -242,11 +247,16 @@ def _apply_shares(request: Indexes, shares: Floats, rate_kbps: int) -> int:
 
 @entry_kernel
 def divide_limits(
-    requests: Indexes, capacities_kbps: Floats, leased_kbps: Floats, min_channel_kbps: float, sums: Floats
+    requests: Indexes,
+    capacities_kbps: Floats,
+    optional_capacities_kbps: Floats,
+    leased_kbps: Floats,
+    min_channel_kbps: float,
+    sums: Floats,
 ) -> None:
-    """Lower the classes of `requests` to the capacities, and the optional ones to `leased_kbps`.
+    """Lower the classes of `requests` to their shares of the capacities, and to `leased_kbps`.
 
-    `sums` is three rows of zeros by resource.
+    The optional classes have `optional_capacities_kbps`. `sums` is three rows of zeros by resource.
     """
     granted_kbps, requested_kbps, shares = sums[0], sums[1], sums[2]
     for request in requests:
@@ -254,8 +264,8 @@ def divide_limits(
         _add_rate(request, requested_kbps, request[SERVED])
     for rate_class, utilization in enumerate(_MAX_UTILIZATIONS):
         next_class = rate_class + 1
-        max_kbps = capacities_kbps if rate_class < RETAINED else leased_kbps
-        _compute_shares(max_kbps, utilization, granted_kbps, requested_kbps, shares)
+        max_kbps = capacities_kbps if rate_class < RETAINED else optional_capacities_kbps
+        _compute_shares(max_kbps, utilization, leased_kbps, granted_kbps, requested_kbps, shares)
         for request in requests:
             rate_kbps = _apply_shares(request, shares, request[rate_class])
             is_partial = rate_kbps < request[rate_class] and rate_kbps < min_channel_kbps
@@ -277,6 +287,13 @@ def sum_promised_kbps(requests: Indexes) -> NDArray[np.int64]:
     return np.asarray(np.maximum(limits_kbps, requests[:, _ADMITTED]))
 
 
+def sum_requested_kbps(requests: Indexes, old_kbps: Floats) -> Floats:
+    """Return each link's whole reservation, without what depends on the unreleased part of `old_kbps`."""
+    limits_kbps = requests[:, _REQUIRED] + requests[:, :CLASS_COUNT].sum(axis=1, dtype=np.int64)
+    shorter_queue_kbps = requests[:, _SHORTER_QUEUE] * (limits_kbps / old_kbps.clip(1)).clip(max=1)
+    return np.asarray(np.maximum(limits_kbps, shorter_queue_kbps))
+
+
 @inline_kernel
 def _compute_raise_kbps(request: Indexes, step: int) -> int:
     """Return what the reservation lacks in this step of `_RAISED_CLASS_COUNTS`."""
@@ -295,7 +312,7 @@ def divide_raises(requests: Indexes, old_kbps: Floats, capacities_kbps: Floats, 
         _add_rate(request, granted_kbps, old_kbps[row])
         _add_rate(request, requested_kbps, _compute_raise_kbps(request, 0))
     for step in range(len(_RAISED_CLASS_COUNTS)):
-        _compute_shares(capacities_kbps, 1.0, granted_kbps, requested_kbps, shares)
+        _compute_shares(capacities_kbps, 1.0, capacities_kbps, granted_kbps, requested_kbps, shares)
         for request in requests:
             raise_kbps = _apply_shares(request, shares, _compute_raise_kbps(request, step))
             request[_RESERVED] += raise_kbps

@@ -28,6 +28,7 @@ from relaytree.planning.capacity.link_rates import (
     request_rates,
     select_full_links,
     sum_promised_kbps,
+    sum_requested_kbps,
     write_rates,
     write_sort_keys,
 )
@@ -263,7 +264,7 @@ def _copy_rows(table: Indexes, rows: Positions, selection: Indexes, is_scatter: 
 
 
 def _limit_to_leases(network: Network, leases: Leases, epoch: int, rows: Positions, requests: Indexes) -> Floats:
-    """Return the most that each trunk may reserve. `requests` has the granted classes of the links `rows`."""
+    """Return the most that each trunk may reserve. `requests` has the lasting classes of the links `rows`."""
     state, links, ledger = network.state, network.links, network.state.ledger[: network.link_count]
     is_lost = state.nodes["rank"] == UNUSABLE
     is_overdue = is_lost[links["source"]] | is_lost[links["target"]] | ~state.hops["is_usable"][links["hop"]]
@@ -272,8 +273,19 @@ def _limit_to_leases(network: Network, leases: Leases, epoch: int, rows: Positio
     promised_kbps = np.where(
         is_overdue, ledger["reserved_kbps"], ledger["excess_kbps"].clip(0, ledger["reserved_kbps"])
     )
-    promised_kbps[rows] = np.maximum(promised_kbps[rows], sum_promised_kbps(requests))
-    return leases.limit_reservations(network.sum_by_trunk(promised_kbps), network.sum_by_trunk(ledger["reserved_kbps"]))
+    # A lease without sizes has no free part, so it includes the optional headroom.
+    has_optional = ~np.isin(links["hop"][rows], np.flatnonzero(network.tariffs.has_sizes))
+    whole_kbps = sum_requested_kbps(requests, ledger["reserved_kbps"][rows]) * has_optional
+    promised_kbps[rows] = np.maximum.reduce([promised_kbps[rows], sum_promised_kbps(requests), whole_kbps])
+    return leases.limit_reservations(network.sum_by_trunk(promised_kbps))
+
+
+def _request_lasting_rates(inputs: RateInputs, rows: Positions) -> Indexes:
+    """Return the requests of the links `rows` without temporary rate, which must not raise a lease."""
+    requests, no_rates_kbps = np.empty((len(inputs.links), COLUMN_COUNT), np.int32), np.zeros(len(inputs.links))
+    inputs = inputs._replace(replay_kbps=no_rates_kbps, resume_kbps=no_rates_kbps)
+    request_rates(inputs, rows, requests, np.zeros(len(inputs.resources)))
+    return requests[rows]
 
 
 def _grant_requests(network: Network, leases: Leases, epoch: int, inputs: RateInputs, all_rows: Positions) -> Indexes:
@@ -287,22 +299,24 @@ def _grant_requests(network: Network, leases: Leases, epoch: int, inputs: RateIn
 
     is_full = sum(map_blocks(request_block, all_rows, _MIN_LINKS_PER_THREAD)) > MIN_FULL_UTILIZATION * capacities_kbps
     trunks = slice(len(state.nodes), len(state.nodes) + len(network.trunks))
-    is_full[trunks] |= network.tariffs.has_sizes
+    is_full[trunks] |= network.tariffs.has_history
     select_full_links(requests, is_full, is_selected := np.empty(len(requests), np.bool_))
     rows, rates_kbps = np.flatnonzero(is_selected), state.channels["rate_kbps"]
     min_channel_kbps = rates_kbps.min(initial=np.inf, where=rates_kbps > 0)
     full_requests = np.empty((len(rows), COLUMN_COUNT), np.int32)
     map_blocks(partial(_copy_rows, requests, rows, full_requests, False), all_rows[: len(rows)], _MIN_LINKS_PER_THREAD)
     capacities_kbps[~is_full] = np.inf
-    leased_kbps = capacities_kbps.copy()
+    leased_kbps, optional_kbps = capacities_kbps.copy(), capacities_kbps.copy()
 
     def divide_rows(table: Indexes) -> Indexes:
-        divide_limits(table, capacities_kbps, leased_kbps, float(min_channel_kbps), np.zeros((3, len(is_full))))
+        sums = np.zeros((3, len(is_full)))
+        divide_limits(table, capacities_kbps, optional_kbps, leased_kbps, float(min_channel_kbps), sums)
         return table
 
     if network.tariffs.has_leases:
-        max_kbps = _limit_to_leases(network, leases, epoch, rows, divide_rows(full_requests.copy()))
+        max_kbps = _limit_to_leases(network, leases, epoch, rows, divide_rows(_request_lasting_rates(inputs, rows)))
         leased_kbps[trunks] = np.minimum(leased_kbps[trunks], max_kbps)
+        optional_kbps[trunks] = np.where(network.tariffs.has_sizes, leased_kbps[trunks], capacities_kbps[trunks])
     divide_rows(full_requests)
     divide_raises(full_requests, state.ledger["reserved_kbps"][rows], leased_kbps, np.zeros((3, len(is_full))))
     map_blocks(partial(_copy_rows, requests, rows, full_requests, True), all_rows[: len(rows)], _MIN_LINKS_PER_THREAD)

@@ -1,7 +1,7 @@
 """Grants the nodes' requests for temporary rate. See journal/backlog-rate.md.
 
 Running streams have one budget, which only a lasting overload exhausts, and the replays for viewers have another.
-`link_rates` limits the grants to the free capacity.
+`link_rates` limits the grants to the free capacity, and to what is already leased.
 """
 
 import numpy as np
@@ -146,7 +146,9 @@ def _limit_speculative_rates(network: Network, rows: NDArray[np.intp], rates_kbp
     """Lower the speculative column of `rates_kbps` to what the leases and the other columns leave of each capacity."""
     state, links, speculative_kbps = network.state, network.links, rates_kbps[:, _SPECULATIVE_COLUMN]
     other_kbps = rates_kbps[:, :_SPECULATIVE_COLUMN].sum(axis=1)
-    for resource, capacities_kbps in (("source", state.nodes["egress_kbps"]), ("hop", state.hops["capacity_kbps"])):
+    hop_kbps, leased_trunks = state.hops["capacity_kbps"].copy(), np.flatnonzero(network.tariffs.has_history)
+    hop_kbps[leased_trunks] = np.minimum(hop_kbps[leased_trunks], network.lease_targets_kbps[leased_trunks])
+    for resource, capacities_kbps in (("source", state.nodes["egress_kbps"]), ("hop", hop_kbps)):
         indexes, count = links[resource][rows], len(capacities_kbps)
         leased_kbps = np.bincount(links[resource], state.ledger["lease_kbps"][: len(links)], count)
         free_kbps = (capacities_kbps - leased_kbps - np.bincount(indexes, other_kbps, count)).clip(0)

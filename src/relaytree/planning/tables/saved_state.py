@@ -21,6 +21,17 @@ class SavedLanes(msgspec.Struct, array_like=True):
     unused_trunk_factor: float  # Of all other trunks.
 
 
+class SavedLease(msgspec.Struct, array_like=True):
+    """What `Plan.leases` omits."""
+
+    source_site: int
+    target_site: int
+    ordered_kbps: float  # The lease without the commitment, and without unreleased reservations.
+    term_s: float  # The trunk's `min_term_s`.
+    hold_start_time_s: float  # The Unix time since which `lower_kbps` has sufficed, or infinity.
+    lower_kbps: float
+
+
 class SavedState(msgspec.Struct, array_like=True):
     """A field that is appended with a default needs no new version: older code ignores it."""
 
@@ -38,6 +49,7 @@ class SavedState(msgspec.Struct, array_like=True):
     slow_retentions: list[SavedRetention] = []
     interrupted_resources: frozenset[int | tuple[int, int]] = frozenset()  # `DrainedResources.interrupted`.
     event_source_sites: dict[int, dict[int, int]] = {}  # `EventSubstitutes.saved_source_sites`.
+    leases: list[SavedLease] = []
 
 
 def encode_state(state: SavedState) -> bytes:
