@@ -23,6 +23,27 @@ def report_slow_trunk(driver):
     driver.engine.handle_report(NodeReport(2, 1, driver.plan.epoch))
 
 
+def report_probe(driver, is_fast):
+    driver.engine.record_delay_results(dict.fromkeys(driver.engine.find_delayed_paths(), is_fast))
+    driver.run_for(0.2)
+
+
+def test_probe_ends_a_retention_unless_only_the_absence_of_load_explains_it():
+    driver = start_driver()
+    report_slow_trunk(driver)
+    report_probe(driver, is_fast=False)
+    assert driver.get_refusal_reasons() == {(0, 2): "delay"}
+    report_probe(driver, is_fast=True)
+    assert not driver.get_refusal_reasons()
+    report_slow_trunk(driver)
+    report_probe(driver, is_fast=True)
+    assert driver.get_refusal_reasons()
+    driver.run_for(CONFIRMATION_TIME_S)
+    for is_fast in (False, True):
+        report_probe(driver, is_fast)
+    assert not driver.get_refusal_reasons()
+
+
 def apply_topology(driver):
     driver.engine.set_topology(replace(driver.plan.topology))
 

@@ -7,7 +7,7 @@ import pytest
 
 from relaytree.node.timing import RECOVERY_BOUND_S
 from tests.support.planning import create_channel, create_topology, create_trunk
-from tests.support.virtual_time import list_late_times_s, pause_planners, simulate_viewers
+from tests.support.virtual_time import convert_to_scenario_time_s, list_late_times_s, pause_planners, simulate_viewers
 
 CHAIN = [create_trunk(0, 1), create_trunk(1, 2, delay_ms=300), create_trunk(2, 3)]
 CHANGE_TIME_S = 5.0
@@ -51,6 +51,21 @@ def test_small_excesses_of_many_trunks_end_only_a_late_stream(tmp_path, delay_ms
     streams = simulate_steps(tmp_path, trunks, 5, [(0, [trunk.sites for trunk in trunks], delay_ms)], 8)
     assert max(list_late_times_s(streams), default=0.0) < CHANGE_TIME_S + RECOVERY_BOUND_S
     assert streams[0].request.reason == expected_reason
+
+
+LONG_CHAIN, BOTH_DIRECTIONS = [create_trunk(0, 1), create_trunk(1, 2, delay_ms=80)], [(1, 2), (2, 1)]
+
+
+def test_plan_ends_no_timely_stream_for_the_delay_of_the_reverse_direction(tmp_path):
+    streams = simulate_steps(tmp_path, LONG_CHAIN, 2, [(0, BOTH_DIRECTIONS, 260)], 20)
+    assert "delay" not in {stream.request.reason for stream in streams}
+    assert streams[-1].request.outcome == "closed" and len(streams[-1].sequences)
+
+
+def test_trunk_that_was_too_slow_serves_again_soon_after_its_heal(tmp_path):
+    streams = simulate_steps(tmp_path, LONG_CHAIN, 2, [(0, [(1, 2)], 420), (12, [(1, 2)], 80)], 20)
+    first_frame_time_s = convert_to_scenario_time_s(streams[-1], streams[-1].first_frame_time_s)
+    assert 0 < first_frame_time_s - (CHANGE_TIME_S + 12) < RECOVERY_BOUND_S
 
 
 def test_late_stream_moves_to_another_path_before_it_is_ended(tmp_path):

@@ -40,7 +40,7 @@ from relaytree.planning.origins.tree_moves import set_active_origins
 from relaytree.planning.planner import Planner
 from relaytree.planning.protection.failure_spare import raise_leaf_spare
 from relaytree.planning.protection.heals import compute_resume_rates_kbps
-from relaytree.planning.result import DrainProgress, PlanResult, PlanStatistics
+from relaytree.planning.result import DelayedPath, DrainProgress, PlanResult, PlanStatistics
 from relaytree.planning.routing.refusals import create_refusals, find_unserved_pairs
 from relaytree.planning.routing.relief import Relief
 from relaytree.planning.settings import PlannerSettings, Protection
@@ -353,6 +353,13 @@ class PlanningEngine:
     def find_switchover_trunks(self) -> frozenset[tuple[int, int]]:
         """Return the idle trunks whose probes the offered and running switchovers wait for."""
         return self._failover.find_switchover_trunks()
+
+    def find_delayed_paths(self) -> frozenset[DelayedPath]:
+        """Return the trunks and links for which the plan allows a measured delay, until a probe shows its end."""
+        return self._planner.slow_links.find_delayed_paths()
+
+    def record_delay_results(self, results: dict[DelayedPath, bool]) -> None:
+        self._planner.slow_links.record_probe_results(results)
 
     def request_epoch(self) -> None:
         """Make the next `compute_plan` return an epoch, even if nothing changes."""

@@ -11,6 +11,8 @@ from relaytree.model.plan import Plan
 # The columns of PlanResult.link_components_kbps. Each row sums to the link's reserved_kbps.
 RESERVATION_COMPONENTS = ("traffic", "burst", "protection", "join", "overlap")
 
+DelayedPath = tuple[str, int, int]  # A `slow_links.SlowResource` with a measured delay: a trunk or a link.
+
 
 class PlanStatistics(msgspec.Struct, frozen=True):
     is_full: bool  # A full plan, as opposed to an incremental one.

@@ -25,6 +25,7 @@ from itertools import filterfalse, product
 from typing import NamedTuple
 
 from relaytree.controller.failure_detection.crash_checks import CrashChecks
+from relaytree.controller.failure_detection.delay_checks import DelayChecks
 from relaytree.controller.failure_detection.failover_trunks import list_failover_trunks
 from relaytree.controller.failure_detection.probe_router import ProbeRouter, ProbeState
 from relaytree.controller.failure_detection.site_partitions import SitePartitions
@@ -48,8 +49,10 @@ from relaytree.controller.timing import (
 )
 from relaytree.model.control_messages import ProbeOutcome
 from relaytree.model.topology import Topology
+from relaytree.planning.result import DelayedPath
 
 DATA_PROBE_ROUND_TRIP_COUNT = 3  # TCP, TLS and the probe itself.
+DELAY_PROBE_TIMEOUT_S = 0.08  # Beyond the declared round trips. The least delay that a plan allows for exceeds it.
 PROBE_LAG_MULTIPLE = 5  # A data probe takes this many iterations of each end's event loop.
 MAX_SUSPECTS_PER_PROBE_ROUND = 4
 EXTRA_WITNESS_COUNT = 3
@@ -152,6 +155,7 @@ class FailureDetector:
         self._partitions = SitePartitions(self._start_data_probe, self._choose_remote_witness, self._is_in_service)
         self.crash_checks = CrashChecks(self._start_witness_probe)
         self.successor_checks = SuccessorChecks(self._start_origin_ping, self._start_trunk_probe)
+        self.delay_checks = DelayChecks(self._start_delay_probe)
         self._has_new_suspicion = False
         self._readdressed_nodes: set[int] = set()  # They listen on their old address until they restart.
         self._first_connection_deadlines_s: dict[int, float] = {}
@@ -250,6 +254,7 @@ class FailureDetector:
         A new leader continues the running probe rounds, so its evidence is no older than any other leader's.
         """
         self.successor_checks.clear_results(now_s)
+        self.delay_checks.check_paths(frozenset(), now_s)
         self._scales.decay_scales(now_s)
         if MIN_LEADER_SILENCE_S <= leader_silence_s <= MAX_LEADER_SILENCE_S:
             self.set_lost(lost_nodes, lost_trunks)
@@ -664,13 +669,22 @@ class FailureDetector:
     def _start_origin_ping(self, node: int, now_s: float) -> ProbeState:
         return self._router.start_probe(node, None, TRUNK_CHECK_TIMEOUT_S, now_s)
 
-    def _start_trunk_probe(self, trunk: SitePair, now_s: float) -> ProbeState | None:
+    def _start_delay_probe(self, path: DelayedPath, now_s: float) -> ProbeState | None:
+        kind, source, target = path
+        if kind == "trunk":
+            return self._start_trunk_probe((source, target), now_s, DELAY_PROBE_TIMEOUT_S)
+        is_available = self._is_in_service(source) and self._is_available(target)
+        return self._start_data_probe(target, source, now_s, DELAY_PROBE_TIMEOUT_S) if is_available else None
+
+    def _start_trunk_probe(
+        self, trunk: SitePair, now_s: float, timeout_s: float = TRUNK_CHECK_TIMEOUT_S
+    ) -> ProbeState | None:
         if trunk not in self._trunk_delays_s:  # The epoch that adds it is not saved yet.
             return None
         peer, prober = map(self._choose_node, trunk)
         if peer is None or prober is None:
             return None
-        return self._start_data_probe(prober, peer, now_s, TRUNK_CHECK_TIMEOUT_S)
+        return self._start_data_probe(prober, peer, now_s, timeout_s)
 
     def _start_witness_probe(self, peer: int, now_s: float) -> ProbeState | None:
         witness = self._choose_witness(self._topology.nodes[peer].site, excluded_site=None)

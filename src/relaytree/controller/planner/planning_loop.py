@@ -34,6 +34,7 @@ from relaytree.model.plan import Plan
 from relaytree.model.plan_delta import PlanDelta, compute_delta, compute_snapshot, encode_delta
 from relaytree.model.topology import Topology
 from relaytree.planning.lease_times import LeaseClock, shift_lease_times
+from relaytree.planning.result import DelayedPath
 from relaytree.planning.settings import PlannerSettings
 from relaytree.runtime.logs import EventLog
 
@@ -88,6 +89,8 @@ class PlanningLoop:
         self.partitioned_nodes: frozenset[int] = frozenset()  # Empty on a follower.
         self._crashed_nodes: frozenset[int] = frozenset()
         self.switchover_trunks: frozenset[tuple[int, int]] = frozenset()  # Empty without a running engine.
+        self.delayed_paths: frozenset[DelayedPath] = frozenset()  # Likewise.
+        self._delay_results: dict[DelayedPath, bool] = {}
         self._successor_status = SuccessorStatus(verified_trunks=frozenset())
         self._lost: Lost = (frozenset(), frozenset())
         self._origin_incarnations: dict[int, int] = {}
@@ -179,6 +182,11 @@ class PlanningLoop:
     def set_successor_status(self, status: SuccessorStatus) -> None:
         if status != self._successor_status:
             self._successor_status = status
+            self._has_input.set()
+
+    def set_delay_results(self, results: dict[DelayedPath, bool]) -> None:
+        if results != self._delay_results:
+            self._delay_results = dict(results)
             self._has_input.set()
 
     def set_verdict_likely(self, is_verdict_likely: bool) -> None:
@@ -372,13 +380,15 @@ class PlanningLoop:
                     partitioned_nodes=self.partitioned_nodes,
                     crashed_nodes=self._crashed_nodes,
                     successor_status=self._successor_status,
+                    delay_results=self._delay_results,
                 )
                 inputs.lease_clock_step_s = clock.compute_step_s(lease_offset_s, inputs.unix_time_offset_s)
                 lease_offset_s += inputs.lease_clock_step_s
                 engine_run.included_requests += self._epoch_requests + engine_run.requests
                 self._origin_incarnations, self._epoch_requests, engine_run.requests = {}, [], []
                 start_time_s = time.monotonic()
-                entry, delay_s, self.switchover_trunks = await worker.call(WorkerState.run_step, inputs)
+                result = await worker.call(WorkerState.run_step, inputs)
+                entry, delay_s, self.switchover_trunks, self.delayed_paths = result
                 self.planning_time_s += time.monotonic() - start_time_s
                 if entry is None:
                     has_backlog = self._new_reports.has_waiting_reports
@@ -393,7 +403,8 @@ class PlanningLoop:
             self._end_engine_run()
 
     def _end_engine_run(self) -> None:
-        engine_run, self._engine_run, self.switchover_trunks = self._engine_run, None, frozenset()
+        engine_run, self._engine_run = self._engine_run, None
+        self.switchover_trunks, self.delayed_paths = frozenset(), frozenset()
         if engine_run is not None:
             _resolve_requests(engine_run.included_requests + engine_run.requests, None)
 

@@ -30,7 +30,7 @@ from relaytree.model.plan import Plan, create_empty_plan
 from relaytree.model.plan_delta import apply_delta, compute_delta, decode_delta, encode_delta
 from relaytree.model.reports import NodeReport
 from relaytree.model.topology import Topology
-from relaytree.planning.result import DrainProgress
+from relaytree.planning.result import DelayedPath, DrainProgress
 from relaytree.planning.settings import PlannerSettings
 from relaytree.runtime.process_control import ignore_group_signals, retain_freed_memory, set_parent_death_signal
 
@@ -53,6 +53,7 @@ class PlanningInputs:
     partitioned_nodes: frozenset[int] = frozenset()
     crashed_nodes: frozenset[int] = frozenset()
     successor_status: SuccessorStatus = field(default_factory=SuccessorStatus)
+    delay_results: dict[DelayedPath, bool] = field(default_factory=dict)  # From `DelayChecks.check_paths`.
     unix_time_offset_s: float = field(default_factory=lambda: time.time() - time.monotonic())
     lease_clock_step_s: float = 0.0  # From `LeaseClock.compute_step_s`.
 
@@ -61,6 +62,7 @@ class StepResult(NamedTuple):
     entry: bytes | None  # The next epoch.
     delay_s: float  # Until the next step is due, if no input arrives.
     switchover_trunks: frozenset[tuple[int, int]] = frozenset()  # To be probed for `PlanningInputs.successor_status`.
+    delayed_paths: frozenset[DelayedPath] = frozenset()  # To be probed for `PlanningInputs.delay_results`.
 
 
 class WorkerState:
@@ -129,6 +131,7 @@ class WorkerState:
         engine, entry = self.engine, None
         assert engine is not None and self.plan is not None
         engine.set_successor_status(inputs.successor_status)
+        engine.record_delay_results(inputs.delay_results)
         self._feed_reports(engine, inputs.reports)
         engine.add_credentials(inputs.credentials)
         if inputs.lost is not None:
@@ -149,7 +152,8 @@ class WorkerState:
             delta = msgspec.structs.replace(delta, rerouted_nodes=result.rerouted_nodes)
             entry = encode_delta(msgspec.structs.replace(delta, time_s=time.time(), statistics=statistics))
             self.plan = result.plan
-        return StepResult(entry, max(0.0, engine.get_deadline_s() - time.monotonic()), engine.find_switchover_trunks())
+        delay_s = max(0.0, engine.get_deadline_s() - time.monotonic())
+        return StepResult(entry, delay_s, engine.find_switchover_trunks(), engine.find_delayed_paths())
 
     @staticmethod
     def _feed_reports(engine: "PlanningEngine", reports: ReportBatch | None) -> None:

@@ -121,7 +121,9 @@ def _is_late(node: NodeState, link: IncomingLink) -> bool:
 def _measure_delay_ms(link: IncomingLink) -> float:
     if len(link.round_trips_ms) < ROUND_TRIP_SAMPLE_COUNT:
         return 0.0
-    return min(link.round_trips_ms) - link.min_round_trip_ms / 2
+    # The round trips cover a longer time than the one-way samples, and so omit a short queue.
+    max_delay_ms = min(link.round_trips_ms) - link.min_round_trip_ms / 2
+    return min(link.delay.measure_delay_ms(link.min_round_trip_ms), max_delay_ms)
 
 
 def create_status(node: NodeState, is_draining: bool) -> NodeStatus:

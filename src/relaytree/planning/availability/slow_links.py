@@ -12,6 +12,7 @@ from relaytree.model.control_messages import REPORT_INTERVAL_S
 from relaytree.model.reports import NodeReport
 from relaytree.planning.availability.confirmations import ConfirmationTimers, LinkKey
 from relaytree.planning.availability.dead_links import DeadLinks
+from relaytree.planning.result import DelayedPath
 from relaytree.planning.tables.network import Network
 from relaytree.planning.tables.saved_state import SavedRetention, SavedState
 from relaytree.planning.tables.state import NO_LINK, UNUSABLE
@@ -27,6 +28,8 @@ SENDER_CONFIRMATION_TIME_S = 1.5
 # A link that the plan allows for is no longer reported, so its delay expires and is measured again. A resource that is
 # slow again within the longest retention gets twice its previous one.
 MIN_RETENTION_S, _MAX_RETENTION_S = 30.0, 960.0
+# A probe that shows a heal ends the retention of a delay. If the delay returns within this time, load causes it.
+_FALSE_HEAL_DURATION_S = 3 * CONFIRMATION_TIME_S
 # A restored retention lasts until every node has reported whether its shortage continues.
 _MIN_RESTORED_RETENTION_S = 2 * REPORT_INTERVAL_S
 # If more than this share and this number of links are slow, the hosts are overloaded and moves cannot help.
@@ -94,13 +97,17 @@ class SlowLinks:
         }
         self._written_delays_ms: dict[SlowResource, float] = {}
         self._retentions: dict[SlowResource, _Retention] = {}  # Also those that have expired recently.
+        self._probe_results: dict[SlowResource, bool] = {}  # Until the next `start_timers`.
+        self._heal_times_s: dict[SlowResource, float] = {}
+        # After a false heal, a probe's success counts only once a probe has failed after this time, without the load.
+        self._unloaded_times_s: dict[SlowResource, float] = {}
         self.slowness = Slowness()
         self.set_saved_retentions(saved_state.slow_retentions)
 
     @property
     def has_new_reports(self) -> bool:
         has_new_keys = any(timers.new_keys for timers in (self._delay_timers, *self._shortage_timers))
-        return has_new_keys or self.dead_links.has_new_reports
+        return has_new_keys or self.dead_links.has_new_reports or bool(self._probe_results)
 
     def start_timers(self, now_s: float) -> None:
         """Start the confirmation time of each link that was first reported since the last call."""
@@ -108,6 +115,26 @@ class SlowLinks:
             self._check_spread(now_s)
         for timers in (self._delay_timers, *self._shortage_timers, self.dead_links):
             timers.start_timers(now_s)
+        if self._probe_results:
+            self._end_healed_retentions(now_s)
+
+    def find_delayed_paths(self) -> frozenset[DelayedPath]:
+        return frozenset((each.kind.value, *each[1:]) for each, delay_ms in self._extra_delays_ms.items() if delay_ms)
+
+    def record_probe_results(self, results: dict[DelayedPath, bool]) -> None:
+        """Record whether the latest probe of each of `find_delayed_paths` had only the declared delay."""
+        self._probe_results = {SlowResource(ResourceKind(key[0]), *key[1:]): each for key, each in results.items()}
+
+    def _end_healed_retentions(self, now_s: float) -> None:
+        results, self._probe_results = self._probe_results, {}
+        for resource, is_fast in results.items():
+            if resource not in self._extra_delays_ms or resource not in self._retentions:
+                continue
+            if is_fast and resource not in self._unloaded_times_s:
+                self._retentions[resource] = self._retentions[resource]._replace(expiry_s=now_s)
+                self._heal_times_s[resource] = now_s
+            elif not is_fast and now_s >= self._unloaded_times_s.get(resource, math.inf):
+                del self._unloaded_times_s[resource]
 
     def get_deadline_s(self) -> float | None:
         times_s = [self._delay_timers.get_deadline_s(), self._get_shortage_deadline_s()]
@@ -155,6 +182,8 @@ class SlowLinks:
         for resource, excess_ms in resources.items():
             self._extra_delays_ms[resource] = self._extra_delays_ms.get(resource, 0.0) + excess_ms
             self._start_retention(resource, now_s)
+            if now_s < self._heal_times_s.pop(resource, -math.inf) + _FALSE_HEAL_DURATION_S:
+                self._unloaded_times_s[resource] = now_s + CONFIRMATION_TIME_S
         self._expire_delays(now_s)
         if self._retentions != old_retentions:
             self.saved_retentions = [
@@ -325,8 +354,10 @@ class SlowLinks:
         for resource, retention in list(self._retentions.items()):
             if retention.expiry_s <= now_s:
                 self._extra_delays_ms.pop(resource, None)
+                self._unloaded_times_s.pop(resource, None)
             if retention.expiry_s + _MAX_RETENTION_S <= now_s:
                 del self._retentions[resource]
+                self._heal_times_s.pop(resource, None)
 
     def _find_lagging_resources(self) -> set[SlowResource]:
         """A lost node cannot withdraw its report, so that does not count."""

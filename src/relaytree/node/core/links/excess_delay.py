@@ -33,6 +33,10 @@ class ExcessDelayMeter:
             transit_ms = 1000 * now_s - heartbeat.send_time_ms - heartbeat.token_wait_ms
             self._round_trips_ms.append(transit_ms + self._min_ping_transit_ms)
 
+    def measure_delay_ms(self, min_round_trip_ms: float) -> float:
+        """Return the one-way delay, to which a slower reverse direction does not add, or 0 without enough samples."""
+        return min(self._round_trips_ms) - min_round_trip_ms / 2 if len(self._round_trips_ms) == _SAMPLE_COUNT else 0.0
+
     def update_excess(self, planned_delay_ms: float, min_round_trip_ms: float) -> bool:
         """Return whether `excess_ms` has changed."""
         if len(self._round_trips_ms) < _SAMPLE_COUNT:
