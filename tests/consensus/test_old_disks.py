@@ -5,7 +5,7 @@ import random
 
 import pytest
 
-from relaytree.consensus.epoch_skips import compute_skip_epoch
+from relaytree.consensus.epoch_skips import MAX_NEW_CLUSTER_AGE_S, compute_skip_epoch
 from relaytree.consensus.log import EpochRecord
 from relaytree.consensus.protocol import RESTORED_BALLOT
 from relaytree.consensus.witnesses import Witnesses
@@ -85,11 +85,14 @@ def test_second_recovery_from_a_later_disk_skips_the_first_recovery_without_a_wi
     assert simulation.save_epochs(1)[0][0] > used_epoch
 
 
-@pytest.mark.xfail(reason="S2", strict=True, raises=AssertionError)
-def test_second_first_start_without_a_witness_reuses_no_number():
+@pytest.mark.parametrize(
+    "age_s",
+    [pytest.param(60, marks=pytest.mark.xfail(reason="S2", strict=True, raises=AssertionError)), MAX_NEW_CLUSTER_AGE_S],
+)
+def test_second_first_start_without_a_witness_reuses_no_number(age_s):
     simulation = RollbackSimulation(0, 3)
     used_epoch = simulation.save_epochs(2)[-1][0]
-    simulation.now_s += 60
+    simulation.now_s += age_s
     simulation.checker, simulation.messages = SafetyChecker(), []
     for index in simulation.indexes:
         del simulation._disks[index][1:]
@@ -119,6 +122,18 @@ def test_recovery_by_a_slow_clock_skips_the_epochs_that_followed_a_restart():
     for replica in simulation.replicas:
         replica.state.accepted_ballot = RESTORED_BALLOT
     assert simulation.save_epochs(1)[0][0] > last_epoch + 6000
+
+
+@pytest.mark.parametrize("slow_index", range(3))
+def test_recovery_with_one_slow_clock_skips_an_earlier_recovery(slow_index):
+    simulation = RollbackSimulation(0, 3)
+    simulation.save_epochs(2)
+    disks = simulation.copy_disks()
+    simulation.restart_replicas(disks, downtime_s=1000)
+    used_epoch = simulation.save_epochs(2)[-1][0]
+    simulation.restart_replicas(disks, downtime_s=500)
+    simulation.replicas[slow_index]._get_unix_time_s = lambda: simulation.now_s - 600
+    assert simulation.save_epochs(1)[0][0] > used_epoch
 
 
 def test_witness_shows_which_epochs_are_lost():

@@ -1,5 +1,6 @@
 """A candidate's state, and the rule that says which votes elect it."""
 
+import statistics
 from collections.abc import Collection
 from dataclasses import dataclass, field
 
@@ -52,6 +53,11 @@ def has_recovered_majority(votes: Collection[Vote], replica_count: int) -> bool:
 
 def has_lost_majority(votes: Collection[Vote], replica_count: int) -> bool:
     return sum(vote.has_lost_disk for vote in votes) > replica_count // 2
+
+
+def compute_median_time_s(votes: Collection[Vote]) -> float:
+    """Return the Unix time that a minority of wrong clocks does not change."""
+    return statistics.median_high(vote.unix_time_s for vote in votes)
 
 
 def may_have_lost_epochs(votes: Collection[Vote], replica_count: int, is_first_start: bool) -> bool:

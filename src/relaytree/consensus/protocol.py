@@ -36,6 +36,7 @@ class Vote(msgspec.Struct, frozen=True, array_like=True):
     is_recovering: bool
     has_lost_disk: bool  # Its disk is empty, and this is not the cluster's first start.
     witnessed_epoch: int = 0  # The highest saved epoch that it knows of from outside its log.
+    unix_time_s: float = 0.0
 
 
 class _Message(msgspec.Struct, frozen=True, array_like=True, tag=True):

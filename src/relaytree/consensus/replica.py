@@ -23,7 +23,7 @@ from collections.abc import Callable, Collection
 
 from relaytree.consensus import election
 from relaytree.consensus.election import Preparing, Probing
-from relaytree.consensus.epoch_skips import compute_skip_epoch
+from relaytree.consensus.epoch_skips import MAX_NEW_CLUSTER_AGE_S, compute_cluster_age_s, compute_skip_epoch
 from relaytree.consensus.leader import Leader
 from relaytree.consensus.log import Entry, Log, is_hash_chain_valid
 from relaytree.consensus.protocol import (
@@ -318,9 +318,9 @@ class Replica:
 
     def _prepare_ballot(self, probed_votes: dict[int, Vote]) -> None:
         highest_round = max(vote.promised_ballot.round for vote in probed_votes.values())
-        if election.may_have_lost_epochs(probed_votes.values(), self.replica_count, self._is_first_start):
+        if self._may_have_lost_epochs(probed_votes.values()):
             # Rounds may be lost too. A disk that returns with one must not win over the log that starts here.
-            highest_round = max(highest_round, int(self._get_unix_time_s() * 1000))
+            highest_round = max(highest_round, int(election.compute_median_time_s(probed_votes.values()) * 1000))
         ballot = Ballot(max(highest_round, self._highest_seen_round) + 1, self.index, self.incarnation)
         # Rule 2 requires every probe to precede every Prepare, so a replica that answers later is not asked.
         prepares = {
@@ -363,9 +363,8 @@ class Replica:
     def _start_term(self, preparing: Preparing) -> None:
         log, skip_entries, votes = self.state.log, [], preparing.votes.values()
         witnessed_epoch = max(self._witnessed_epoch, *(vote.witnessed_epoch for vote in votes))
-        may_have_lost = election.may_have_lost_epochs(votes, self.replica_count, self._is_first_start)
-        if witnessed_epoch > log.last.epoch or may_have_lost or self._is_skip_required:
-            time_s, self._is_skip_required = self._get_unix_time_s(), False
+        if witnessed_epoch > log.last.epoch or self._may_have_lost_epochs(votes) or self._is_skip_required:
+            time_s, self._is_skip_required = election.compute_median_time_s(votes), False
             epoch = compute_skip_epoch(log.last, witnessed_epoch, time_s, self._creation_time_s)
             skip_entries.append(log.create_entry(epoch, time_s, b""))
             self.resignation_count += 1
@@ -376,6 +375,12 @@ class Replica:
         self._store_own_entries(term, skip_entries)
         self._send_heartbeats(self.leader)
         self._send_transfers()
+
+    def _may_have_lost_epochs(self, votes: Collection[Vote]) -> bool:
+        if election.may_have_lost_epochs(votes, self.replica_count, self._is_first_start):
+            return True
+        age_s = compute_cluster_age_s(election.compute_median_time_s(votes), self._creation_time_s)
+        return age_s > MAX_NEW_CLUSTER_AGE_S and not any(vote.position.last_epoch for vote in votes)
 
     def _abandon_ballot(self) -> None:
         self._resign_leadership()
@@ -392,7 +397,8 @@ class Replica:
     def _create_vote(self) -> Vote:
         has_lost_disk = self.state.accepted_ballot == EMPTY_BALLOT and not self._is_first_start
         ballot, position = self.state.promised_ballot, self.state.position
-        return Vote(self.incarnation, ballot, position, self.is_recovering, has_lost_disk, self._witnessed_epoch)
+        witnessed_epoch, time_s = self._witnessed_epoch, self._get_unix_time_s()
+        return Vote(self.incarnation, ballot, position, self.is_recovering, has_lost_disk, witnessed_epoch, time_s)
 
     # Follower.
 

@@ -41,7 +41,7 @@ MAX_MESSAGE_BYTES = 1 << 30
 MAX_QUEUED_MESSAGE_COUNT = 64
 
 PROTOCOL: MessageProtocol[ServiceMessage, None] = MessageProtocol(
-    "epoch-log/3",
+    "epoch-log/4",
     frozenset({"planner"}),
     msgspec.msgpack.Decoder(ServiceMessage),
     msgspec.msgpack.Decoder(None),
