@@ -38,10 +38,15 @@ for sharing the margin are deleted. Sequence numbers keep their 63 bits:
 
 The first skip of an upgraded cluster is at least 64 times its last epoch, so sequence numbers still rise.
 
-**Remainder.** `--first-start` begins at epoch 1. A skip there was not tried, because it changes how every new cluster starts.
+**Fourth fix.** A first start also skips, once the configuration directory is over an hour old. A skip follows the median of the voters' clocks instead of the leader's
+(`epoch-log/4`), so one slow clock reuses no number.
+
+**Remainder.** In its first hour, a cluster begins at epoch 1. Without any surviving state, only a skip at every first start can close that. It was tried: two runs in virtual time
+with a kill of the leader and a relay began at epoch 6,048 and passed, with bills of 6.88 instead of 7.12, and 294.2 with leases in both. It is not the default, because it would
+renumber every local cluster and test, and the whole suite was not run that way.
 
 **Cost.** Each restart of a majority sends every node a snapshot. A restore no longer adds 6,000 to the log's number unless the clock is behind that
-number. Without a witness, a clock that is slow by almost exactly the time since the previous skip can therefore reuse numbers.
+number. Without a witness, a majority of clocks that are slow by almost exactly the time since the previous skip can therefore reuse numbers.
 
 **Tests.** tests/consensus/test_old_disks.py, tests/controller/test_lost_history.py, `test_second_recovery_*` in tests/consensus/test_service.py,
 `test_recoveries_without_a_running_frontend_*` in tests/end_to_end/test_restores.py.
