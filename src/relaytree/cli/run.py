@@ -83,13 +83,18 @@ def command(
     clock_offset_ms: Annotated[float, typer.Option(help="On virtual time: the largest error of a wall clock.")] = 0.0,
     cpu_time_scale: Annotated[float, typer.Option(help="On virtual time: multiplies all CPU time.")] = 1.0,
     core_count: Annotated[int, typer.Option(help="On virtual time: the cores that all nodes share.")] = 0,
+    message_cpu_time_us: Annotated[
+        float, typer.Option(help="On virtual time: the CPU time of each link message outside the compiled path.")
+    ] = 0.0,
 ) -> None:
     """Play a scenario's demand and faults on a local cluster, and check every promise."""
     if random_faults is not None and not faults:
         raise InputError("--random-faults and --no-faults exclude each other")
-    conditions = Conditions(slow_start, jitter_ms, clock_offset_ms, cpu_time_scale, core_count)
+    conditions = Conditions(slow_start, jitter_ms, clock_offset_ms, cpu_time_scale, core_count, message_cpu_time_us)
     if conditions != Conditions() and not virtual_time:
-        options = "--slow-start, --jitter-ms, --clock-offset-ms, --cpu-time-scale and --core-count"
+        options = (
+            "--slow-start, --jitter-ms, --clock-offset-ms, --cpu-time-scale, --core-count and --message-cpu-time-us"
+        )
         raise InputError(f"{options} require --virtual-time")
     video_settings = create_video_settings(
         video, frame_traces, seed, aligned_keyframes, channels_per_feed, correlation_start, bitrate_factor

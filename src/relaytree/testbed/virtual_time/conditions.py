@@ -15,9 +15,10 @@ class Conditions:
     clock_offset_ms: float = 0.0  # Each process's wall clock is wrong by up to this much, in either direction.
     cpu_time_scale: float = 1.0  # Multiplies the CPU time of the cluster's processes.
     core_count: int = 0  # All nodes share this many cores. With 0, each has its own.
+    message_cpu_time_us: float = 0.0  # For each link message that the interpreter handles. Real nodes take about 30.
 
     def __post_init__(self) -> None:
-        for name in ("jitter_ms", "clock_offset_ms"):
+        for name in ("jitter_ms", "clock_offset_ms", "message_cpu_time_us"):
             if not 0 <= getattr(self, name) < math.inf:
                 raise InputError(f"{name} is {getattr(self, name)}; expected a finite number of at least 0")
         if self.core_count < 0:

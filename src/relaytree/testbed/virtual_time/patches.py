@@ -27,6 +27,9 @@ from structlog.typing import EventDict
 
 from relaytree.controller.planner.worker import WorkerState
 from relaytree.controller.planner.worker_process import start_worker
+from relaytree.node.core.connections.incoming import IncomingLinkManager
+from relaytree.node.core.forwarding_core import ForwardingCore
+from relaytree.node.core.subscriptions.downstream import DownstreamManager
 from relaytree.node.io.host_load import HostLoad, read_host_load
 from relaytree.node.io.tick import SchedulerTimes, read_scheduler_times
 from relaytree.runtime import logs
@@ -36,6 +39,7 @@ from relaytree.testbed.virtual_time.scheduler import Scheduler
 from relaytree.testbed.virtual_time.sockets import VirtualEpoll, VirtualSocket
 
 WORKER_CALL_DURATION_S = 0.005  # Also of a planning step.
+UPDATE_COST_RATIO = 3  # The CPU time of a channel's update, over that of a message.
 AVAILABLE_MEMORY_BYTES = 64 << 30
 GARBAGE_COLLECTION_INTERVAL_S = 5.0
 
@@ -46,6 +50,8 @@ def install_patches(network: Network, seed: int) -> None:
     _patch_disks(network.scheduler)
     _patch_processes()
     _patch_product(network.scheduler)
+    if network.conditions.message_cpu_time_us:
+        _charge_messages(network.scheduler, network.conditions.message_cpu_time_us / 1e6)
     gc.disable()  # The times at which finalizers run must not depend on the allocations before the run.
     gc.freeze()
     _collect_garbage(network.scheduler)
@@ -161,6 +167,20 @@ class _InlineWorker:
             answer = pickle.dumps(function(self._state, *pickle.loads(pickle.dumps(arguments))))
             await asyncio.sleep(self._call_duration_s)
             return pickle.loads(answer)
+
+
+def _charge_messages(scheduler: Scheduler, duration_s: float) -> None:
+    def charge_method(owner: type, name: str, cpu_time_s: float) -> None:
+        def call_method(*arguments: object) -> None:
+            scheduler.current_process.charge_cpu_time(cpu_time_s)
+            method(*arguments)
+
+        method = getattr(owner, name)
+        setattr(owner, name, call_method)
+
+    charge_method(IncomingLinkManager, "_handle_parent_message", duration_s)
+    charge_method(DownstreamManager, "handle_message", duration_s)
+    charge_method(ForwardingCore, "_update_channel", UPDATE_COST_RATIO * duration_s)
 
 
 def _patch_product(scheduler: Scheduler) -> None:
