@@ -111,6 +111,9 @@ class FakeDataPlane:
     def get_retry_grace_s(self) -> float:
         return RETRY_GRACE_S
 
+    def get_subscription_cpu_time_s(self) -> float:
+        return 0.0
+
     def is_forwarding_behind(self) -> bool:
         return False
 

@@ -9,7 +9,7 @@ import math
 import struct
 import zlib
 from array import array
-from collections.abc import Callable
+from collections.abc import Callable, Collection
 from typing import NamedTuple
 
 import msgspec
@@ -169,6 +169,8 @@ class NodePlan:
         self.credentials: tuple[Credential, ...] = ()
         self.credential_callbacks: list[Callable[[], None]] = []  # Called after an update that changes them.
         self.directory_callbacks: list[Callable[[], None]] = []  # Called after an update that has a directory.
+        # Called after those, with the channels for which `get_descriptor` may have another result.
+        self.descriptor_callbacks: list[Callable[[Collection[int]], None]] = []
         self.transferred_channels: tuple[int, ...] = ()
         self.event_channels: tuple[int, ...] = ()
         self._event_targets: dict[int, tuple[int, ...]] = {}
@@ -223,6 +225,9 @@ class NodePlan:
             callback()
         for callback in self.credential_callbacks if self.credentials != old_credentials else ():
             callback()
+        is_incremental = update.directory is None and update.base_epoch is not None
+        for descriptor_callback in self.descriptor_callbacks:
+            descriptor_callback(update.descriptors if is_incremental else range(len(self.directory.channels)))
 
     def is_event_branch(self, channel: int, target: int) -> bool:
         """Return whether a join of `channel` from `target` may use the rate that its link reserves for events."""

@@ -184,6 +184,9 @@ class DataPlane(Protocol):
     def record_deferrable_work(self, duration_s: float) -> None:
         """Leave `duration_s` out of the CPU time by which the node judges its load, because it yields to forwarding."""
 
+    def get_subscription_cpu_time_s(self) -> float:
+        """Return the total for joins, repairs and moves. That work ends, and yields to forwarding."""
+
     def is_forwarding_behind(self) -> bool:
         """Return whether the latest poll has left input of the links unread. Deferrable work should then wait."""
 

@@ -78,6 +78,11 @@ MAX_KEYFRAME_WAIT_S = RECOVERY_BOUND_S / 4
 
 # Overload. See journal/overload.md.
 
+# A poll updates channels for this long, and leaves the others to the next poll. See journal/update-queue.md.
+UPDATE_SLICE_S = 0.1 * CHECK_INTERVAL_S
+# The answers to a slice's requests cost several times as much as it. Completing those repairs may take this long.
+MAX_COMPLETION_SLICE_S = 0.5 * CHECK_INTERVAL_S
+
 # A link or a process that lags by more than this takes no new load.
 MAX_ADMISSION_LAG_S = CHECK_INTERVAL_S
 # Above this lag, load is removed.

@@ -5,6 +5,7 @@ import math
 import pytest
 
 from relaytree.node.core.links.bottleneck import BottleneckDetector
+from relaytree.node.core.links.capacity import CapacityEstimator
 
 OFFERED_KBPS, STEP_S = 20_000, 0.005
 
@@ -38,3 +39,24 @@ def test_constant_rate_below_the_load_is_measured(rate_kbps):
 )
 def test_transient_queue_is_no_evidence(get_rate_kbps):
     assert measure_min_capacity_kbps(get_rate_kbps) == math.inf
+
+
+def test_bottleneck_with_few_packets_a_second_is_measured():
+    detector, packet_count, capacity_kbps = BottleneckDetector(), 0, math.inf
+    for step in range(1, 40):
+        now_s = step * 10 * STEP_S
+        if step % 3 == 0:
+            packet_count += 1
+            detector.record_read(True, now_s)
+        detector.record_sample(1500 * packet_count, now_s - 12 * packet_count / OFFERED_KBPS, now_s)
+        capacity_kbps = min(capacity_kbps, detector.measure_capacity_kbps())
+    assert capacity_kbps == pytest.approx(80, rel=0.15)
+
+
+def test_queue_does_not_renew_a_measured_capacity():
+    estimator = CapacityEstimator(retention_s=10.0)
+    estimator.measured.record_limit(5000, 0.0)
+    for step in range(10):
+        estimator.record_sample(step * 5000 * 125 // 20, 0.1, OFFERED_KBPS, 9.0 + step / 20)
+    assert estimator.confirm_excess(9.45)
+    assert estimator.measured.get_kbps(10.0) == math.inf

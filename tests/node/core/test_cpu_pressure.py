@@ -124,7 +124,13 @@ def test_saturation_without_a_refusal_leaves_no_limit():
 
 @pytest.mark.parametrize(
     ("wait_s", "idle_share", "min_count", "max_count"),
-    [(0.004, 0.0, 0, 2), (0.002, 0.07, 0, 0), (0.004, 0.19, 1, 3), (0.001, 0.6, 100, 1400), (0.0001, 0.0, 100, 1400)],
+    [
+        (0.004, 0.0, 0, 2),
+        (0.002, 0.07, 0, 0),
+        (0.004, 0.19, 6, 100),  # Lasting room raises the rate, also far below half of the host's time.
+        (0.001, 0.6, 100, 1400),
+        (0.0001, 0.0, 100, 1400),
+    ],
 )
 def test_joins_resume_in_proportion_to_the_idle_time(wait_s, idle_share, min_count, max_count):
     host, counts = Host(), []

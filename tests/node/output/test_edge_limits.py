@@ -10,6 +10,7 @@ import msgspec
 import pytest
 
 from relaytree.client import RequestError
+from relaytree.model.node_plan import NodeUpdate
 from relaytree.model.records import KEYFRAME_FLAG
 from relaytree.model.sizing import compute_declared_descriptor
 from relaytree.node.core.streams import rate_meter
@@ -108,11 +109,10 @@ async def test_every_connection_above_the_limit_gets_503(monkeypatch) -> None:
     assert set(status_lines) == {b"HTTP/1.1 503 Service Unavailable\r\n"}
 
 
-async def test_admitted_viewers_count_with_the_current_rate_of_their_channel(monkeypatch) -> None:
+async def test_admitted_viewers_count_with_the_current_rate_of_their_channel() -> None:
     def set_bitrate(bitrate_kbps: int) -> None:
         descriptor = compute_declared_descriptor(msgspec.structs.replace(CHANNEL, bitrate_kbps=bitrate_kbps))
-        monkeypatch.setattr(type(plan), "get_descriptor", lambda _plan, _channel: descriptor)
-        plan.epoch += 1
+        plan.apply_update(NodeUpdate(plan.epoch + 1, "", plan.epoch, descriptors={0: descriptor}))
 
     async with serve_live_edge() as edge:
         plan = edge.node.data_plane.plan

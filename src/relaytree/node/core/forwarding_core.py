@@ -7,7 +7,7 @@ import math
 import random
 from array import array
 from collections import deque
-from collections.abc import Callable, Mapping, Set
+from collections.abc import Callable, Collection, Mapping, Set
 from contextlib import AbstractContextManager
 
 from relaytree.model.node_plan import NodePlan, NodeUpdate, StaleIndexes
@@ -19,7 +19,7 @@ from relaytree.node.core import reporting
 from relaytree.node.core.buffers.ranges import OPEN_END, FrameRange
 from relaytree.node.core.check_schedule import MAX_CHECK_INTERVAL_S
 from relaytree.node.core.connections.operations import LinkManager
-from relaytree.node.core.forwarding import histories, spare_rates
+from relaytree.node.core.forwarding import histories, spare_rates, stale_frames
 from relaytree.node.core.links.cpu_pressure import CpuTimes
 from relaytree.node.core.links.shaper import Clock
 from relaytree.node.core.origin.origin import Origin
@@ -40,6 +40,7 @@ from relaytree.node.timing import (
     CHECK_INTERVAL_S,
     HEARTBEAT_INTERVAL_S,
     JOIN_REPORT_DELAY_S,
+    MAX_COMPLETION_SLICE_S,
     MAX_LAG_S,
     PARENT_TIMEOUT_S,
     PAUSE_RECOVERY_TIMEOUT_S,
@@ -47,6 +48,7 @@ from relaytree.node.timing import (
     RETRY_GRACE_S,
     SITE_NOTICE_DURATION_S,
     STALL_TIMEOUT_S,
+    UPDATE_SLICE_S,
 )
 
 # Each check trims the replay buffers of a share of the channels, so that all are visited within this time.
@@ -72,10 +74,15 @@ class ForwardingCore:
         self._trim_time_s = 0.0  # The earliest start of the next round.
         self._was_polling = False  # The previous check asked for this one after `CHECK_INTERVAL_S`.
         self._shedder = LoadShedder(node, self._upstreams, self._downstreams)
-        self._poll_time_s = self._poll_interval_s = math.inf  # The interval is the shortest since the last check.
+        # Of the polls that have read all input: the latest, and the shortest interval since the last check.
+        self._poll_time_s, self._poll_interval_s = clock(), math.inf
+        self._slice_cpu_time_s = 0.0  # `subscription_cpu_time_s` after the latest updates.
+        self._check_cpu_time_s = 0.0  # At the latest check or stall.
+        self.has_unread_input = False  # The driver sets it if it has read only part of what has arrived.
         self._changed_viewer_counts: dict[int, int] = {}
         self._origin_change_times_s: dict[int, float] = {}  # By channel.
         node.plan.stale_index_callbacks.append(self._discard_indexes)
+        node.plan.descriptor_callbacks.append(self._update_rates)
         node.checks.request_check(clock())
 
     # The driver's methods.
@@ -88,7 +95,11 @@ class ForwardingCore:
             self._origin.batch.forward_frames()
             self.links.handle_own_stall(stall_s)
             self._origin.handle_own_stall(stall_s + CHECK_INTERVAL_S)
-            self.state.overload.record_stall(stall_s, now_s)
+            previous_cpu_time_s, self._check_cpu_time_s = self._check_cpu_time_s, self.state.read_cpu_time_s()
+            self.state.overload.record_stall(stall_s, self._check_cpu_time_s - previous_cpu_time_s, now_s)
+            if stall_s > stale_frames.MIN_SILENCE_S and self.state.overload.is_stalling(now_s):
+                for channel in self.state.channels.values():  # Each such stop can lose frames, and another will follow.
+                    self.state.note_slow_path(channel)
             if stall_s > PARENT_TIMEOUT_S:
                 self._pause_end_s = now_s
         return now_s
@@ -96,7 +107,8 @@ class ForwardingCore:
     def process_events(self) -> float:
         """Act on everything since the last call, and write to the connections. Return the time of the next call."""
         node, now_s = self.state, self.observe_time()
-        self._poll_interval_s, self._poll_time_s = min(self._poll_interval_s, now_s - self._poll_time_s), now_s
+        if not self.has_unread_input:
+            self._poll_interval_s, self._poll_time_s = min(self._poll_interval_s, now_s - self._poll_time_s), now_s
         if now_s >= node.checks.earliest_time_s:
             self._run_checks(now_s)
         if self.links.incoming.reconnect_times_s:
@@ -104,14 +116,12 @@ class ForwardingCore:
         if node.due_spare_polls:
             spare_rates.answer_polls(node, now_s)
         release_delay_s = self._origin.release_waiting_frames(now_s)
-        while node.changed_channels:
-            node.checks.request_check(now_s)
-            channels, node.changed_channels = node.changed_channels, {}
-            node.channel_update_count += 1
-            for channel in sorted(channels, key=node.get_rank, reverse=True):  # The highest ranks ask first.
-                if node.channels.get(channel.index) is channel:
-                    self._update_channel(channel, now_s)
+        if node.updates:
+            self._run_updates(now_s)
         flush_delay_s = min(self.links.flush_links(node.clock(), read_time_s=now_s), release_delay_s)
+        node.backlog_poll_time_s = now_s if node.updates else math.inf
+        if node.updates:
+            return now_s
         if flush_delay_s < math.inf or node.spare_polls or self.links.incoming.partial_links:
             node.checks.request_check(now_s)
         return min(now_s + flush_delay_s, node.checks.deadline_s, *self.links.incoming.reconnect_times_s.values())
@@ -157,6 +167,9 @@ class ForwardingCore:
 
     def is_draining(self) -> bool:
         return self.state.is_draining or self.plan.is_drained
+
+    def get_subscription_cpu_time_s(self) -> float:
+        return self.state.subscription_cpu_time_s
 
     def get_status(self) -> NodeStatus:
         return reporting.create_status(self.state, self.is_draining())
@@ -250,7 +263,8 @@ class ForwardingCore:
     def admit_channel(self, channel: int, viewer_count: int) -> Refusal | None:
         if self._is_admitted(channel):
             return None
-        refusal = self.state.overload.joins.admit_join(channel, viewer_count, self.state.clock())
+        overload, now_s = self.state.overload, self.state.clock()
+        refusal = overload.get_backlog_refusal(now_s) or overload.joins.admit_join(channel, viewer_count, now_s)
         return None if refusal is None or self.state.has_high_priority(channel) else refusal
 
     def refuse_retry(self, channel: int) -> Refusal | None:
@@ -348,10 +362,6 @@ class ForwardingCore:
                 self._change_origin(node.channels[index], former_origin=assignment.node)
         for channel in self._select_affected_channels(update):
             self._apply_route(channel)
-        for link in node.incoming_links.values() if have_envelopes_changed else ():
-            for index, upstream in link.upstreams.items():
-                upstream.rate_kbps = plan.get_descriptor(index).mean_kbps
-                self.state.channel_update_count += 1
         self.links.handle_epoch(bool(update.links), have_envelopes_changed)
         self._origin.handle_epoch(update)
         self.switchovers.handle_epoch(update.origin_assignments)
@@ -397,6 +407,34 @@ class ForwardingCore:
 
     # Channel updates.
 
+    def _run_updates(self, now_s: float) -> None:
+        node, updates = self.state, self.state.updates
+        node.checks.request_check(now_s)
+        # Waiting channels cause messages and slow frames, which must not take all of the time from their updates.
+        message_duration_s = min(node.subscription_cpu_time_s - self._slice_cpu_time_s, MAX_COMPLETION_SLICE_S)
+        start_cpu_time_s = node.read_cpu_time_s()
+        updates.sort_requests()
+        start_time_s, duration_s = node.clock(), 0.0
+        while updates and duration_s < UPDATE_SLICE_S:
+            updates.sort_requests()
+            while duration_s < max(message_duration_s, UPDATE_SLICE_S):
+                if (channel := updates.pop_channel(is_completion_required=duration_s >= UPDATE_SLICE_S)) is None:
+                    break
+                if node.channels.get(channel.index) is channel:
+                    self._update_channel(channel, now_s)
+                duration_s = node.clock() - start_time_s
+            self._upstreams.release_retries(now_s)
+        updates.record_slice_end(now_s)
+        node.subscription_cpu_time_s += node.read_cpu_time_s() - start_cpu_time_s
+        self._slice_cpu_time_s = node.subscription_cpu_time_s
+
+    def _update_rates(self, indexes: Collection[int]) -> None:
+        for channel in filter(None, map(self.state.channels.get, indexes)):
+            descriptor = self.plan.get_descriptor(channel.index)
+            for upstream in channel.get_upstreams():
+                upstream.link.set_upstream_rate(upstream, descriptor.mean_kbps)
+            self._downstreams.update_loads(channel, descriptor)
+
     def _schedule_update(self, channel: Channel) -> None:
         self.state.mark_changed(channel)
         self.state.environment.schedule_processing()
@@ -412,9 +450,6 @@ class ForwardingCore:
                 for downstream in list(channel.children.downstreams.values()):
                     self._downstreams.refuse_downstream(downstream, Refusal("unreachable", refusal.message))
                 self._release_channel(channel)
-                node.changed_channels.pop(channel, None)
-                node.off_primary_channels.pop(channel, None)
-                node.channel_deadlines_s.pop(channel, None)
 
     def _select_affected_channels(self, update: NodeUpdate) -> list[Channel]:
         node, site = self.state, update.site
@@ -442,7 +477,7 @@ class ForwardingCore:
         if parents != channel.route.parents or channel.route.is_detoured or not channel.is_healthy:
             self._upstreams.set_parents(channel, parents)
         elif is_late or channel.index in self.plan.refusals or channel.revocation_time_s < math.inf:
-            self.state.mark_changed(channel)
+            self.state.request_update(channel)
 
     def _update_former_trees(self, update: NodeUpdate) -> None:
         """The epoch that completes a switchover can overtake the last frames, for which an edge keeps waiting."""
@@ -493,7 +528,7 @@ class ForwardingCore:
         deadline_s = min(deadline_s, self._floors.check_links(self.links.outgoing.busy_links, now_s))
         for channel, time_s in node.channel_deadlines_s.items():
             if time_s <= now_s:
-                node.mark_changed(channel)
+                node.request_poll(channel)
             deadline_s = min(deadline_s, time_s)
         if now_s >= self._pause_end_s + PAUSE_RECOVERY_TIMEOUT_S:
             self._end_paused_streams()
@@ -501,7 +536,9 @@ class ForwardingCore:
             deadline_s = min(deadline_s, now_s + MAX_CHECK_INTERVAL_S)
             self._expire_frames(elapsed_s, now_s)
         # A process with a CPU quota runs once in each period of 100 ms, even if it keeps up.
-        poll_lag_s = max(0.0, self._poll_interval_s - HEARTBEAT_INTERVAL_S) if self._was_polling else 0.0
+        poll_interval_s = now_s - self._poll_time_s if self._poll_interval_s == math.inf else self._poll_interval_s
+        poll_lag_s = max(0.0, poll_interval_s - HEARTBEAT_INTERVAL_S) if self._was_polling else 0.0
+        self._check_cpu_time_s = node.read_cpu_time_s()
         deadline_s = min(deadline_s, self._shedder.check_load(poll_lag_s, now_s))
         self._poll_interval_s, self._was_polling = math.inf, deadline_s <= now_s
         if (delay_s := node.overload.cpu.crowding_delay_s) and (self._may_be_origin() or node.has_pending_repair()):
@@ -572,7 +609,7 @@ class ForwardingCore:
         self._notify_watcher(channel)
         self._report_slow_join(channel, now_s)
         is_settled = not (channel.is_frozen or children.waiting_downstreams or channel.stale_times_us)
-        if active is not None and active.is_healthy and is_settled and channel not in node.changed_channels:
+        if active is not None and active.is_healthy and is_settled and channel not in node.updates:
             slot = channel.buffer.slot
             is_watched = channel.viewers.listener is not None
             node.channel_table.set_steady_source(slot, active.link.source, children.queues, is_watched)
@@ -624,9 +661,7 @@ class ForwardingCore:
             self._upstreams.close_upstream(upstream)
         if channel.route.is_detoured:
             self.state.report_confirmation()
-        del self.state.channels[channel.index]
-        self.state.channel_update_count += 1
-        channel.buffer.release_slot()
+        self.state.remove_channel(channel)
 
     def _catch_up_watermark(self, channel: Channel) -> bool:
         """Return whether the watermark rose to one that arrived in a notice, or while the channel was frozen."""

@@ -89,7 +89,7 @@ def _report_shortages(node: NodeState, report: NodeReport, now_s: float) -> None
 
 def _report_routes(node: NodeState, report: NodeReport) -> None:
     """Write every difference between the node's subscriptions and the primary routes of its epoch."""
-    channels = node.off_primary_channels | node.changed_channels
+    channels = node.off_primary_channels | dict.fromkeys(node.updates)
     report.unserved_channels = tuple(each.index for each in channels if each.viewers.watcher and not each.is_healthy)
     for channel in channels:
         if (

@@ -3,7 +3,7 @@
 import math
 import random
 from array import array
-from collections import deque
+from collections import Counter, deque
 from collections.abc import Callable, Sequence
 from dataclasses import InitVar, dataclass, field
 from enum import Enum, auto
@@ -37,6 +37,7 @@ from relaytree.node.core.links.lag import LagMeter
 from relaytree.node.core.links.overload import OverloadState
 from relaytree.node.core.links.parser import MessageParser
 from relaytree.node.core.links.shaper import Clock, Connection, Shaper
+from relaytree.node.core.update_queue import UpdateQueue, Urgency
 from relaytree.node.core.wire import (
     MAX_VIEWER_COUNT,
     AdmissionState,
@@ -135,10 +136,13 @@ class IncomingLink(ReceiveState):
     bottleneck: BottleneckDetector = field(default_factory=BottleneckDetector)
     delay: ExcessDelayMeter = field(default_factory=ExcessDelayMeter)
     is_source_slow: bool = False
+    busy_time_s: float = -math.inf  # Of the latest heartbeat, if it said that the source is busy.
     short_trunk_times_s: dict[int, float] = field(default_factory=dict)  # By site: when the source last reported it.
     avoidance_end_s: float = -math.inf  # Until this time, the link is the last resort of a request.
     slow_time_s: float = -math.inf  # When the node last avoided it for its lag or for its source's stalls.
     upstreams: dict[int, "Upstream"] = field(default_factory=dict)  # By channel.
+    load_kbps: float = 0.0  # The sum over `upstreams`.
+    transient_upstreams: dict["Upstream", None] = field(default_factory=dict)  # Those that another one may replace.
     outbox: bytearray = field(default_factory=bytearray)
     parser: MessageParser = field(default_factory=MessageParser)
 
@@ -161,8 +165,21 @@ class IncomingLink(ReceiveState):
         excess_ms = self.round_trips_ms[-1] / 2 - self.row.fixed_delay_ms if self.round_trips_ms else 0.0
         return excess_ms if excess_ms > max(self.row.queue_delay_ms, MIN_UNPLANNED_DELAY_MS) else 0.0
 
+    def set_upstream_rate(self, upstream: "Upstream", rate_kbps: float) -> None:
+        """The sum is rounded so that no error accumulates."""
+        self.load_kbps = round(self.load_kbps + round(rate_kbps, 6) - round(upstream.rate_kbps, 6), 6)
+        upstream.rate_kbps = rate_kbps
+
+    def remove_upstream(self, upstream: "Upstream") -> None:
+        del self.upstreams[upstream.channel.index]
+        self.transient_upstreams.pop(upstream, None)
+        self.load_kbps = round(self.load_kbps - round(upstream.rate_kbps, 6), 6)
+
     def is_slow(self, now_s: float) -> bool:
         return now_s < min(self.avoidance_end_s, self.slow_time_s + AVOIDANCE_DURATION_S)
+
+    def is_source_busy(self, now_s: float) -> bool:
+        return now_s < self.busy_time_s + OVERLAP_DURATION_S  # An idle link has no heartbeats.
 
     def is_avoided(self, now_s: float) -> bool:
         return now_s < self.avoidance_end_s
@@ -193,6 +210,8 @@ class OutgoingLink:
     shaper: Shaper
     load: Load = NO_LOAD
     join_slack_ms: float = math.inf  # At most the queue delay that the path of each granted join can afford.
+    # Until the time, a repair of at most this rank finds no subscription that it may displace.
+    displacement_limit: tuple[float, tuple[int, int]] = (-math.inf, (0, 0))
     receive_time_s: float = 0.0
     heartbeats: HeartbeatTimer = field(default_factory=HeartbeatTimer)
     downstreams: dict[int, "Downstream"] = field(default_factory=dict)  # By channel.
@@ -537,6 +556,22 @@ class Channel:
         """Whether a catch-up keeps the node further behind other paths than the overlap of a move can cover."""
         return self.pacing_state.lag_ms > 1000 * OVERLAP_DURATION_S / 2
 
+    def get_urgency(self) -> Urgency:
+        route, waiting = self.route, self.children.waiting_downstreams.values()
+        kind = max([downstream.kind for downstream in waiting], default=None)
+        if not self.is_healthy:
+            has_receiver = kind is RequestKind.REPAIR or self.viewers.listener is not None or self.children.queues
+            return Urgency.REPAIR if has_receiver else Urgency.JOIN
+        # Off the hot path, each frame costs about as much as the update that returns the channel to it.
+        is_settled = not (self.is_steady or route.candidate or waiting)
+        if is_settled or kind is RequestKind.REPAIR or route.loss_time_s is not None:
+            return Urgency.COMPLETION
+        has_hole = self.buffer.has_new_holes or any(each.purpose is Purpose.LIVE for each in self.missing_ranges)
+        if has_hole or self.children.is_notice_due:
+            return Urgency.REPAIR
+        is_joining = kind is RequestKind.JOIN or (self.viewers.watcher is not None and self.viewers.listener is None)
+        return Urgency.JOIN if is_joining or self.missing_ranges else Urgency.MOVE
+
     def is_path_slow(self, now_s: float) -> bool:
         return now_s < self.slowdown.slow_path_time_s + RECOVERY_BOUND_S
 
@@ -577,18 +612,23 @@ class NodeState:
         self.is_draining = False
         self.has_leader = True  # A planner that can save epochs receives the node's reports.
         self.site_notice_end_times_s: dict[int, float] = {}  # By site. See `subscriptions.site_losses`.
-        self.overload = OverloadState(name, generator)
         self.filter_frames: FrameFilter = lambda _data, offsets: offsets
         self.report_callback: Callable[[], None] = lambda: None
+        self.read_cpu_time_s: Callable[[], float] = lambda: 0.0
+        self.backlog_poll_time_s = math.inf  # When the previous poll began, if it left work. Input has waited since.
+        self.subscription_cpu_time_s = 0.0  # The total for updates, for the messages that cause them, and for replays.
         self.channels: dict[int, Channel] = {}
+        self._priority_counts: Counter[int] = Counter()  # Of `channels`.
+        self.plan.directory_callbacks.append(self._count_priorities)
         self.shed_repair_epochs: dict[int, int | None] = {}  # By channel: the epoch in which a repair was last shed.
         self.channel_table = ChannelTable()
         self.incoming_links: dict[int, IncomingLink] = {}  # By source.
         self.outgoing_links: dict[int, OutgoingLink] = {}  # By target.
         self.probing_channels: dict[Channel, None] = {}  # With a granted subscription that is not admitted yet.
         self.deleted_link_sent_bytes = 0  # Of all former outgoing links.
+        self.updates = UpdateQueue(Channel.get_urgency, self.get_rank)
+        self.overload = OverloadState(name, generator, lambda: self.updates.backlog_start_s)
         # Dictionaries with None values are ordered sets, which keep a simulation deterministic.
-        self.changed_channels: dict[Channel, None] = {}
         self.channel_deadlines_s: dict[Channel, float] = {}
         self.spare_polls: dict[Channel, SparePoll] = {}
         self.due_spare_polls: dict[Channel, None] = {}
@@ -596,7 +636,6 @@ class NodeState:
         self.off_primary_channels: dict[Channel, None] = {}  # Not healthy, or not on the primary parent.
         # Those that may have a paced queue, an overdraft or a deferral.
         self.holding_links: dict[OutgoingLink, None] = {}
-        self.channel_update_count = 0  # Rises whenever a channel is updated or released, or its rate changes.
         self.active_outgoing_links: dict[OutgoingLink, None] = {}  # Those with subscriptions or queued messages.
 
     def get_node_name(self, node: int) -> str:
@@ -614,8 +653,20 @@ class NodeState:
             channel.reset_watermark(
                 self.plan.get_assignment(index).epoch << EPOCH_SHIFT
             )  # No former origin exceeds it.
+            self._priority_counts[self.plan.directory.channels[index].priority] += 1
             self.mark_changed(channel)
         return channel
+
+    def remove_channel(self, channel: Channel) -> None:
+        del self.channels[channel.index]
+        self._priority_counts[self.plan.directory.channels[channel.index].priority] -= 1
+        self.updates.discard(channel)
+        self.off_primary_channels.pop(channel, None)
+        self.channel_deadlines_s.pop(channel, None)
+        channel.buffer.release_slot()
+
+    def _count_priorities(self) -> None:
+        self._priority_counts = Counter(self.plan.directory.channels[index].priority for index in self.channels)
 
     def get_rank(self, channel: Channel) -> tuple[int, int]:
         """Return a key that is higher for the channel that is admitted and repaired first, and shed last."""
@@ -623,18 +674,31 @@ class NodeState:
 
     def has_high_priority(self, index: int) -> bool:
         """Return whether channel `index` has a higher priority than one that the node has, or else than the default."""
-        definitions = self.plan.directory.channels
-        priorities = (definitions[other].priority for other in self.channels if other != index)
-        return definitions[index].priority > min(priorities, default=0)
+        if len(self.channels) == (index in self.channels):
+            return self.plan.directory.channels[index].priority > 0
+        return self.has_lower_priority(index)
+
+    def has_lower_priority(self, index: int) -> bool:
+        """Return whether one of the node's channels has a lower priority than channel `index`."""
+        priority = self.plan.directory.channels[index].priority
+        return any(count and other < priority for other, count in self._priority_counts.items())
 
     def get_child_rank(self, downstream: Downstream) -> tuple[int, int]:
         """Like `get_rank`, for the viewers at one child and below it."""
         return self.plan.directory.channels[downstream.channel.index].priority, downstream.viewer_count
 
     def mark_changed(self, channel: Channel) -> None:
-        """Have the next `process_events` bring the channel's subscriptions in line with its state."""
-        self.changed_channels[channel] = None
+        """Have `process_events` bring the channel's subscriptions in line with its state."""
+        self.updates.requests[channel] = False
         channel.leave_hot_path()
+
+    def request_update(self, channel: Channel) -> None:
+        """Like `mark_changed`, for an event that leaves the route of the frames as it is. They stay on the hot path."""
+        self.updates.requests[channel] = False
+
+    def request_poll(self, channel: Channel) -> None:
+        """Like `request_update`, after an event that concerns many channels, and changes nothing for most of them."""
+        self.updates.requests.setdefault(channel, True)
 
     def has_only_sparse_channels(self) -> bool:
         """Return whether the node has channels, and each has a longer frame interval than that of heartbeats."""
@@ -665,7 +729,7 @@ class NodeState:
     def note_viewer_count(self, channel: Channel) -> None:
         """Have the parent told of the channel's `total_viewer_count` if that has changed enough."""
         if any(has_count_changed(each.viewer_count, channel.total_viewer_count) for each in channel.get_upstreams()):
-            self.mark_changed(channel)
+            self.request_update(channel)
 
     def avoid_link(self, link: IncomingLink, duration_s: float, is_slow: bool = True) -> None:
         """The duration varies, so that the children of one relay do not return together."""
@@ -700,13 +764,16 @@ class NodeState:
                 channel.children.require_notice()
                 self.mark_changed(channel)
 
+    def is_busy(self, now_s: float) -> bool:
+        return now_s > self.updates.backlog_start_s + HEARTBEAT_INTERVAL_S
+
     def create_heartbeat(self, link: OutgoingLink, ping_time_ms: int | None = None) -> bytes:
         now_s = self.clock()
         wait_ms = int(1000 * min(link.shaper.compute_token_wait_s(now_s), CHILD_TIMEOUT_S))
         # Every path to a channel starts at its origin, so leaving a slow origin gains nothing.
         is_slow = self.overload.is_slow(now_s) and self.plan.directory.nodes[self.plan.index].role == "edge"
-        message_type = Heartbeat
-        if link.heartbeats.is_sparse and not (is_slow or link.shaper.has_backlog):
+        is_busy, message_type = self.is_busy(now_s), Heartbeat
+        if link.heartbeats.is_sparse and not (is_slow or is_busy or link.shaper.has_backlog):
             link.shaper.heartbeat_time_s = now_s + PING_INTERVAL_S  # The answers to pings measure its delay.
             if self.is_batching:
                 message_type = BatchingHeartbeat
@@ -714,7 +781,7 @@ class NodeState:
         else:
             link.shaper.heartbeat_time_s = now_s + HEARTBEAT_INTERVAL_S - now_s % HEARTBEAT_INTERVAL_S
         fields = link.heartbeats.is_sparse, int(1000 * now_s), wait_ms, is_slow
-        return encode_message(message_type(*fields, ping_time_ms))
+        return encode_message(message_type(*fields, ping_time_ms, is_busy))
 
     def create_ping(self, link: IncomingLink) -> bytes:
         now_s, interval_s = self.clock(), KEEPALIVE_INTERVAL_S if link.is_source_slow else PING_INTERVAL_S

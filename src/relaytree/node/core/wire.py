@@ -264,6 +264,7 @@ class Heartbeat(Message, tag=12):
     token_wait_ms: ShortDuration = 0  # The part of its delay that the link's reservation causes.
     is_slow: bool = False  # The sender itself receives or forwards frames late.
     ping_time_ms: SignedTime | None = None  # Set in the answer to a `Ping`.
+    is_busy: bool = False  # Requests wait for the sender's CPU time. Frames do not.
 
 
 class BatchingHeartbeat(Heartbeat, tag=31):

@@ -18,6 +18,7 @@ from relaytree.node.core.forwarding_core import ForwardingCore
 from relaytree.node.core.links.cpu_pressure import CpuTimes
 from relaytree.node.core.state import IncomingLink, OutgoingLink
 from relaytree.node.core.wire import LinkProtocolError
+from relaytree.node.io.collection_pause import CollectionPause
 from relaytree.node.io.connections import READ_EVENTS, PlainConnection
 from relaytree.node.io.host_load import read_host_load
 from relaytree.node.io.reader import BatchReader
@@ -54,6 +55,7 @@ class Poller:
         self.has_unread_input = False  # After the latest poll.
         self.poll_time_s = 0.0  # When that poll began.
         self._core = core
+        core.state.read_cpu_time_s = time.thread_time
         self._loop = asyncio.get_running_loop()
         self._epoll = select.epoll()
         self._registrations: dict[int, tuple[PlainConnection, IncomingLink | OutgoingLink]] = {}  # By descriptor.
@@ -70,6 +72,7 @@ class Poller:
         self._cpu_time_s: float | None = None  # At the end of the previous poll, unless the core was settled.
         self._request_count = 0  # Calls of `schedule_poll` since the previous poll.
         self._yield_count, self._yield_end_cpu_time_s = 0, 0.0
+        self._collection_pause = CollectionPause()
         self._is_watching = False
         self._is_closed = False
         self._set_watching(True)
@@ -113,7 +116,7 @@ class Poller:
             self._ticks.adjust_tick(now_s, run_time_ns, wait_time_ns)
             node = self._core.state
             node.is_batching = self._ticks.relay_tick_s > MAX_TICK_S and node.has_only_sparse_channels()
-            required_s = time.thread_time() - self.deferrable_cpu_time_s
+            required_s = time.thread_time() - self.deferrable_cpu_time_s - node.subscription_cpu_time_s
             times = CpuTimes(required_s, wait_time_ns / 1e9, slice_count, *read_host_load())
             self._core.record_cpu_times(times, now_s)
             self._min_ticks = compute_min_ticks(node.overload.cpu.crowding_delay_s)
@@ -122,6 +125,7 @@ class Poller:
 
     def close(self) -> None:
         self._is_closed = True
+        self._collection_pause.close()
         self._set_watching(False)
         self._set_timer(math.inf)
         for connection, _ in list(self._registrations.values()):
@@ -146,6 +150,7 @@ class Poller:
         has_events, read_end_s = self._handle_events(now_s), time.monotonic()
         if read_end_s > now_s + SUSPICION_TIMEOUT_S:  # The process was paused, and children may have left.
             self._handle_events(core.observe_time())
+        self.has_unread_input = core.has_unread_input = has_events and self._reader.has_unread_input
         deadline_s = core.process_events()
         if core.state.checks.is_settled and not core.state.channel_deadlines_s:
             tick_s, burst_s, self._cpu_time_s = self._ticks.tick_s, POLL_BURST_COUNT * MIN_TICK_S, None
@@ -159,19 +164,20 @@ class Poller:
         else:
             tick_s = max_tick_s = self._compute_tick_s(now_s)
             burst_s = POLL_BURST_COUNT * tick_s
-        duration_s, self.has_unread_input = time.monotonic() - now_s, has_events and self._reader.has_unread_input
+        duration_s, has_backlog = time.monotonic() - now_s, self.has_unread_input or bool(core.state.updates)
         forwarding_duration_s = duration_s - (core.links.flush_start_s - read_end_s)
         self._forwarding_end_s = now_s + forwarding_duration_s
         self._reader.adjust_poll_size(forwarding_duration_s)
-        if self.has_unread_input:
+        self._collection_pause.update_collector(bool(core.state.updates), now_s)
+        if has_backlog:
             tick_s = max_tick_s = burst_s = 0.0
         self._yield_count = _YIELDED_ITERATION_COUNT if duration_s > max_tick_s else 0
         if self._yield_count:
             self._yield_end_cpu_time_s = time.thread_time() + _MAX_YIELDED_CPU_TIME_S
         is_ticking, request_count, self._request_count = False, self._request_count, 0
-        if has_events or request_count:
+        if has_events or request_count or has_backlog:
             self._next_poll_time_s = max(self._next_poll_time_s, now_s - burst_s) + max_tick_s
-            is_ticking = self._next_poll_time_s > now_s or not self._is_watching or self.has_unread_input
+            is_ticking = self._next_poll_time_s > now_s or not self._is_watching or has_backlog
         if is_ticking == self._is_watching:
             self._set_watching(not is_ticking)
         if is_ticking:

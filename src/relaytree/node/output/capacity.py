@@ -13,7 +13,7 @@ import heapq
 import math
 import time
 from collections import Counter, deque
-from collections.abc import Callable
+from collections.abc import Callable, Collection
 from dataclasses import dataclass, field
 
 from relaytree.model.node_plan import NodePlan
@@ -86,7 +86,7 @@ class ViewerCapacity:
         self._reservations = deque[tuple[float, float]]()
         self._reserved_mbps = 0.0
         self._channel_allocations: dict[int, set[Allocation]] = {}
-        self._rate_epoch: int | None = None  # The allocations have the rates of this epoch.
+        self._priority_counts: Counter[int] = Counter()  # Of the keys of `_channel_allocations`.
         self._allocations: dict[Allocation, None] = {}  # Oldest first.
         self._available_memory_bytes: int | None = None
         self._memory_check_time_s = -math.inf
@@ -96,6 +96,8 @@ class ViewerCapacity:
         self._refused_channel, self._refusal_time_s = 0, -math.inf  # Of the latest `record_refusal` that counted.
         self._connection_refusal_count, self._connection_refusal_time_s = 0, -math.inf
         pool.handle_reports = self._shed_overload
+        plan.directory_callbacks.append(self._count_priorities)
+        plan.descriptor_callbacks.append(self._update_costs)
 
     def create_allocation(self, viewer: Viewer, channel: int, worker_load: WorkerLoad, time_s: float) -> Allocation:
         return Allocation(viewer, channel, worker_load, *self._compute_costs(channel), time_s)
@@ -212,15 +214,21 @@ class ViewerCapacity:
             self._channel_allocations[allocation.channel].remove(allocation)
             if not self._channel_allocations[allocation.channel]:
                 del self._channel_allocations[allocation.channel]
+                self._priority_counts[self._get_priority(allocation.channel)] -= 1
             self._count_allocation(allocation, -1)
 
     def _get_priority(self, channel: int) -> int:
         channels = self._plan.directory.channels
         return channels[channel].priority if channel < len(channels) else 0
 
+    def _count_priorities(self) -> None:
+        self._priority_counts = Counter(map(self._get_priority, self._channel_allocations))
+
     def _select_displaced(self, allocation: Allocation) -> list[Allocation]:
         """Return the first streams of lower priorities that cost as much as `allocation`, or none if all cost less."""
         priority, worker_load = self._get_priority(allocation.channel), allocation.worker_load
+        if not any(count and other < priority for other, count in self._priority_counts.items()):
+            return []
         is_cpu_full = worker_load.admitted_load + allocation.load > worker_load.estimate_capacity()
         candidates = [
             other
@@ -258,6 +266,9 @@ class ViewerCapacity:
         self._update_rates()
         allocation.load, allocation.rate_mbps = self._compute_costs(allocation.channel)
         self._allocations[allocation] = None
+        self._priority_counts[self._get_priority(allocation.channel)] += (
+            allocation.channel not in self._channel_allocations
+        )
         self._channel_allocations.setdefault(allocation.channel, set()).add(allocation)
         self._count_allocation(allocation, 1)
 
@@ -280,21 +291,30 @@ class ViewerCapacity:
         rate_kbps = self._plan.get_descriptor(channel).mean_kbps
         return compute_load(rate_kbps, self._plan.directory.channels[channel].fps), rate_kbps / 1000
 
-    def _update_rates(self) -> None:
-        """Follow the adopted epoch's rates, and the received ones. A channel's allocations have the same costs."""
-        if self._rate_epoch == self._plan.epoch and time.monotonic() < self._rate_time_s + _RATE_CHECK_INTERVAL_S:
-            return
-        self._rate_epoch, self._rate_time_s, self._channel_excess_mbps = self._plan.epoch, time.monotonic(), {}
-        for channel, allocations in self._channel_allocations.items():
-            costs, sample = self._compute_costs(channel), next(iter(allocations))
+    def _update_costs(self, channels: Collection[int]) -> None:
+        """Follow the adopted epoch's rates. A channel's allocations have the same costs."""
+        for channel in filter(self._channel_allocations.__contains__, channels):
+            allocations, costs = self._channel_allocations[channel], self._compute_costs(channel)
+            sample = next(iter(allocations))
             for allocation in allocations if costs != (sample.load, sample.rate_mbps) else ():
                 self._count_allocation(allocation, -1)
                 allocation.load, allocation.rate_mbps = costs
                 self._count_allocation(allocation, 1)
-            excess_mbps = (self._get_received_mbps(channel) or sample.rate_mbps) - sample.rate_mbps
-            if abs(excess_mbps) > _RATE_TOLERANCE * sample.rate_mbps:
-                self._channel_excess_mbps[channel] = excess_mbps
-        self._excess_mbps = sum(self._stream_counts[key] * rate for key, rate in self._channel_excess_mbps.items())
+            self._excess_mbps -= self._stream_counts[channel] * self._channel_excess_mbps.pop(channel, 0.0)
+            self._add_excess(channel, sample.rate_mbps)
+
+    def _update_rates(self) -> None:
+        """Follow the received rates."""
+        if time.monotonic() >= self._rate_time_s + _RATE_CHECK_INTERVAL_S:
+            self._rate_time_s, self._channel_excess_mbps, self._excess_mbps = time.monotonic(), {}, 0.0
+            for channel, allocations in self._channel_allocations.items():
+                self._add_excess(channel, next(iter(allocations)).rate_mbps)
+
+    def _add_excess(self, channel: int, planned_mbps: float) -> None:
+        excess_mbps = (self._get_received_mbps(channel) or planned_mbps) - planned_mbps
+        if abs(excess_mbps) > _RATE_TOLERANCE * planned_mbps:
+            self._channel_excess_mbps[channel] = excess_mbps
+            self._excess_mbps += self._stream_counts[channel] * excess_mbps
 
     def _answer_waiting_requests(self, worker_load: WorkerLoad) -> None:
         requests, now_s = self._waiting_requests[worker_load], time.monotonic()

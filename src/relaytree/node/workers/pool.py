@@ -62,6 +62,7 @@ class WorkerPool:
     def __init__(self, max_process_count: int) -> None:
         self.max_process_count = max_process_count
         self.handle_reports: Callable[[], None] = lambda: None
+        self.get_subscription_cpu_time_s: Callable[[], float] = lambda: 0.0
         self.take_connection: Callable[[socket.socket], bool] = lambda _socket: False  # Offered each without TLS.
         self.local_worker = LocalWorker(self._handle_events, self._record_local_read)
         self.router = FrameRouter(self.local_worker.queue)
@@ -442,7 +443,7 @@ class WorkerPool:
         self._report_timer = self._loop.call_at(time_s, self._request_reports)
 
     def _update_shares(self, now_s: float) -> None:
-        cpu_time_s, local_load = time.thread_time(), self.local_worker.load
+        cpu_time_s, local_load = time.thread_time() - self.get_subscription_cpu_time_s(), self.local_worker.load
         # Requests are left out, because refused clients' retries would otherwise keep the edge full.
         duration_s, self._request_duration_s = cpu_time_s - self._cpu_time_s - self._request_duration_s, 0.0
         relay_share = max(duration_s / (now_s - self._report_time_s) - local_load.busy_share, 0)

@@ -53,6 +53,10 @@ class ReplayBuffer(Mapping[int, Buffer]):
         """Frames below this one are not awaited."""
         return max(self._replay_limit, self.expired_sequence + 1)
 
+    @property
+    def has_new_holes(self) -> bool:
+        return bool(self._new_holes)
+
     def __getitem__(self, sequence: int) -> Buffer:
         table, slot = self.table, self.slot
         if sequence <= table.expired_sequences[slot]:

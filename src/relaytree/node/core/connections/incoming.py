@@ -133,7 +133,7 @@ class IncomingLinkManager:
         link = self._links_by_address[link_address]
         if link.connection is None:  # An earlier read was invalid.
             return end
-        parser, now_s = link.parser, self._read_time_s
+        node, parser, now_s = self._node, link.parser, self._read_time_s
         try:
             while True:
                 is_continued = parser.missing_size > 0
@@ -142,8 +142,12 @@ class IncomingLinkManager:
                 if message is not None and is_continued and message[0] == MessageKind.FRAME:
                     reads = array("q", [link_address, 0, len(message)])
                     frames.forward_steady_frames(self._node, message, reads, self._handle_frame)
-                elif message is not None:
+                elif message is not None and message[0] == MessageKind.LIVE_FRAGMENT:
                     self._handle_parent_message(link, message, now_s)
+                elif message is not None:
+                    start_cpu_time_s = node.read_cpu_time_s()
+                    self._handle_parent_message(link, message, now_s)
+                    node.subscription_cpu_time_s += node.read_cpu_time_s() - start_cpu_time_s
                 if offset == end or (data[offset] == MessageKind.FRAME and not parser.missing_size):
                     break
         except LinkProtocolError as error:
@@ -189,11 +193,13 @@ class IncomingLinkManager:
         if not heartbeat.is_sparse:
             node.checks.request_check(now_s)
         link.is_probed, link.is_source_slow = False, heartbeat.is_slow
+        link.busy_time_s = now_s if heartbeat.is_busy else -math.inf
         link.extra_silence_s = KEEPALIVE_INTERVAL_S if heartbeat.is_sparse else 0.0
         if heartbeat.token_wait_ms:
             link.bottleneck.record_token_wait(now_s)
         if heartbeat.is_sparse:  # A wait for this node's tick is no more the link's delay than one for tokens.
             heartbeat.token_wait_ms += int(1000 * node.leaf_tick_s)
+        heartbeat.token_wait_ms += int(1000 * max(0.0, now_s - node.backlog_poll_time_s))  # Nor is one for its updates.
         link.lag.record_heartbeat(heartbeat, link.received_size, now_s <= node.overload.stall_end_s, now_s)
         link.delay.record_heartbeat(heartbeat, now_s)
         if heartbeat.is_slow or link.lag.is_heartbeat_late(node.overload.cpu.host_delay_s):
@@ -268,7 +274,7 @@ class IncomingLinkManager:
         for channel in node.channels.values():
             if link.source in channel.route.parents:
                 if channel.is_healthy:
-                    node.mark_changed(channel)
+                    node.request_poll(channel)
                 else:
                     self._upstreams.allow_retry(channel)
         if link.is_required:
@@ -346,7 +352,7 @@ class IncomingLinkManager:
             if not is_host_contended and link.delay.update_excess(link.row.fixed_delay_ms, link.min_round_trip_ms):
                 node.report_callback()
                 for upstream in link.upstreams.values():
-                    node.mark_changed(upstream.channel)
+                    node.request_poll(upstream.channel)
         return deadline_s
 
     def _check_quiet_link(self, link: IncomingLink, timeout_s: float, now_s: float) -> float:

@@ -21,6 +21,7 @@ from relaytree.node.interface import Buffer
 from relaytree.node.timing import (
     CHECK_INTERVAL_S,
     CHILD_TIMEOUT_S,
+    HEARTBEAT_INTERVAL_S,
     SPARSE_PING_DELAY_S,
     SUSPICION_TIMEOUT_S,
     UNPLANNED_CHILD_TIMEOUT_S,
@@ -104,6 +105,7 @@ class OutgoingLinkManager:
             self._node.active_outgoing_links[link] = None
             self._index_active_links()
             self._node.checks.request_check(now_s)
+        start_cpu_time_s = self._node.read_cpu_time_s()
         while offset < end:
             if not link.parser.missing_size and data[offset] != MessageKind.CONTROL:
                 raise LinkProtocolError(f"a child sent a message of kind {data[offset]}; expected a control message")
@@ -115,6 +117,7 @@ class OutgoingLinkManager:
                 elif link.shaper.connection is not None:
                     link.shaper.connection.confirm_consumption(message.received_size)
                 self._downstreams.handle_message(link, message)
+        self._node.subscription_cpu_time_s += self._node.read_cpu_time_s() - start_cpu_time_s
 
     def _deactivate_link(self, link: OutgoingLink) -> None:
         del self._node.active_outgoing_links[link]
@@ -142,7 +145,7 @@ class OutgoingLinkManager:
             if link.has_been_connected and row.limit_kbps < link.row.limit_kbps:
                 link.is_balance_uncertain = True
             if row is not link.row or have_envelopes_changed:
-                self._downstreams.apply_row(link, row, have_envelopes_changed)
+                self._downstreams.apply_row(link, row)
 
     def flush_links(self, now_s: float, read_time_s: float) -> float:
         """Write what is queued. Return the delay until the next flush, which is infinite if nothing is left.
@@ -231,7 +234,8 @@ class OutgoingLinkManager:
             if now_s >= link.heartbeats.window_end_s:
                 channels = node.plan.directory.channels
                 link.heartbeats.start_window(shaper, (channels[index].fps for index in link.downstreams), now_s)
-            if link.heartbeats.is_heartbeat_due(shaper, now_s) and shaper.connection is not None:
+            is_notice_due = node.is_busy(now_s) and shaper.heartbeat_time_s > now_s + HEARTBEAT_INTERVAL_S
+            if (link.heartbeats.is_heartbeat_due(shaper, now_s) or is_notice_due) and shaper.connection is not None:
                 shaper.queue.append(node.create_heartbeat(link))
             deadline_s = min(deadline_s, link.receive_time_s + timeout_s, link.heartbeats.deadline_s)
         return now_s if self.busy_links else deadline_s

@@ -29,10 +29,13 @@ def serve_requests(node: NodeState, downstream: Downstream) -> None:
                 del entries[sequence]
     downstream.withheld_sequences = {each for each in downstream.withheld_sequences if each > buffer.expired_sequence}
     downstream.awaited_frames = {}
+    stale_ranges: dict[FrameRange, bool] = {}
     for sequence, frame_range in requests.items():
         queued_frame = entries[sequence].frame if sequence in entries else None
         if (frame := queued_frame or buffer.get(sequence)) is not None:
-            _queue_frame(node, downstream, sequence, frame, frame_range)
+            if frame_range not in stale_ranges:
+                stale_ranges[frame_range] = _check_staleness(downstream, frame_range)
+            _queue_frame(node, downstream, sequence, frame, frame_range, stale_ranges[frame_range])
         else:
             downstream.awaited_frames[sequence] = frame_range
     if requests:
@@ -72,7 +75,8 @@ def withhold_frame(node: NodeState, downstream: Downstream, sequence: int, frame
     if ranges:
         downstream.awaited_frames.pop(sequence, None)
         downstream.link.replaying_downstreams[downstream] = None
-        _queue_frame(node, downstream, sequence, frame, min(ranges, key=_get_priority))
+        frame_range = min(ranges, key=_get_priority)
+        _queue_frame(node, downstream, sequence, frame, frame_range, _check_staleness(downstream, frame_range))
 
 
 def collect_resume_starts(downstream: Downstream) -> set[int]:
@@ -171,7 +175,7 @@ def _check_staleness(downstream: Downstream, frame_range: FrameRange) -> bool:
 
 
 def _queue_frame(
-    node: NodeState, downstream: Downstream, sequence: int, frame: Buffer, frame_range: FrameRange
+    node: NodeState, downstream: Downstream, sequence: int, frame: Buffer, frame_range: FrameRange, is_stale: bool
 ) -> None:
     shaper, entry, sent_size = downstream.link.shaper, downstream.queued_frames.get(sequence), 0
     if entry is None or entry.frame is None:
@@ -182,7 +186,7 @@ def _queue_frame(
     else:
         entry.frame, sent_size = None, entry.sent_size
     fps = node.plan.directory.channels[downstream.channel.index].fps
-    entry = shaper.replay_queue.add_frame(frame, frame_range, fps, sent_size, _check_staleness(downstream, frame_range))
+    entry = shaper.replay_queue.add_frame(frame, frame_range, fps, sent_size, is_stale)
     downstream.queued_frames[sequence] = entry
     shaper.has_backlog, deferrals = True, downstream.link.deferred_frames.deferrals
     # Long after a join or a move, only the repair of one grandchild requests earlier frames. The others must not wait.

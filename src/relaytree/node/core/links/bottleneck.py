@@ -13,6 +13,7 @@ from relaytree.model.sizing import KBIT_PER_BYTE
 from relaytree.node.timing import CHECK_INTERVAL_S, EVIDENCE_DURATION_S, HEARTBEAT_INTERVAL_S, MIN_QUEUE_LAG_S
 
 RETENTION_S = 2.5  # Above a common keyframe interval.
+_LONG_EVIDENCE_DURATION_S = 3 * EVIDENCE_DURATION_S  # A very thin bottleneck passes only a few packets a second.
 _MIN_LAG_GROWTH_S = 0.004
 # Jitter can cause a lag of this multiple of the longest recent wait, up to the second value.
 _JITTER_FACTOR, _MAX_JITTER_LAG_S = 5, 0.06
@@ -62,15 +63,23 @@ class BottleneckDetector:
     def measure_capacity_kbps(self) -> float:
         """Return the rate of a bottleneck that has been full for `EVIDENCE_DURATION_S`, or infinity."""
         last = self._samples[0]
-        if last.lag_s <= MIN_QUEUE_LAG_S or self._samples[-1].time_s > last.time_s - EVIDENCE_DURATION_S:
+        if last.lag_s <= MIN_QUEUE_LAG_S:
             return math.inf
         if last.lag_s <= min(_JITTER_FACTOR * max(sample.max_wait_s for sample in self._samples), _MAX_JITTER_LAG_S):
             return math.inf
-        samples = self._list_samples(last.time_s - EVIDENCE_DURATION_S)
-        if (middle := len(samples) // 2) < 2:
+        if (capacity_kbps := self._measure_period_kbps(EVIDENCE_DURATION_S)) < math.inf:
+            return capacity_kbps
+        return self._measure_period_kbps(_LONG_EVIDENCE_DURATION_S) if last.lag_s > EVIDENCE_DURATION_S else math.inf
+
+    def _measure_period_kbps(self, duration_s: float) -> float:
+        last = self._samples[0]
+        samples = self._list_samples(last.time_s - duration_s)
+        if self._samples[-1].time_s > last.time_s - duration_s or (middle := len(samples) // 2) < 2:
             return math.inf
         new_lag_s, old_lag_s = (min(sample.lag_s for sample in half) for half in (samples[:middle], samples[middle:]))
         pause_s = max(sample.max_wait_s for sample in samples)
+        if 4 * pause_s > duration_s:  # Each half may have one round trip's burst or two, which hides a rising rate.
+            return math.inf
         is_continuous = last.wait_count - samples[-1].wait_count >= _MIN_WAIT_COUNT and new_lag_s > 2 * pause_s
         was_full = (
             old_lag_s > MIN_QUEUE_LAG_S or _compute_busy_share(samples[middle], samples[-1]) > MIN_FULL_BUSY_SHARE

@@ -82,6 +82,11 @@ class CapacityEstimator:
         return not is_draining and self.lag_s * self.queue_duration_s > MAX_LAG_S * OVERLAP_DURATION_S
 
     @property
+    def has_evidence(self) -> bool:
+        """Whether the present queue is known to be that of a bottleneck. Only then may it end a stream."""
+        return self.measured.evidence_time_s >= self.queue_start_s
+
+    @property
     def is_short(self) -> bool:
         return self.has_queue and self.load_kbps > self.capacity_kbps
 
@@ -183,12 +188,10 @@ class CapacityEstimator:
         return self.measured.can_probe(self.load_kbps, extra_kbps, now_s)
 
     def confirm_excess(self, now_s: float) -> bool:
-        """Return whether the load exceeds `measured` and has a queue that confirms it, which renews `measured`."""
+        """Return whether the load exceeds `measured` and has a queue that confirms it."""
         if self.measured.can_carry(self.load_kbps, now_s):
             return False
-        if self.has_queue and not self.can_carry_load():
-            self.measured.record_limit(max(self.measured.get_kbps(now_s), self.capacity_kbps), now_s)
-        return self.measured.evidence_time_s == now_s
+        return (self.has_queue and not self.can_carry_load()) or self.measured.evidence_time_s == now_s
 
     def compute_excess_kbps(self, max_lag_s: float = 2 * MAX_LAG_S) -> float:
         """Return the part of `load_kbps` that must go. Requires `has_queue`. A lag above `max_lag_s` drains quickly."""

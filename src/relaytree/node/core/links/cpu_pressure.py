@@ -53,9 +53,10 @@ class CpuPressure:
         self._idle_share = self._lasting_idle_share = 1.0
         self._runnable_count = 0.0  # A moving average.
         self.crowding_delay_s = 0.0  # The `host_delay_s` that the run queue of a crowded host implies, or 0.
-        self.delay_share = 0.0  # The recent maximum over the node's streams. It is measured only during contention.
+        self.delay_share = 0.0  # The recent maximum over the node's streams. It is measured only during a shortage.
         self._sign_end_s = self._saturation_end_s = -math.inf
         self._saturation: Refusal | None = None  # Of the latest sample.
+        self._lag_start_s = math.inf  # Since then, every check has found the process behind its input.
 
     @property
     def is_host_contended(self) -> bool:
@@ -86,6 +87,12 @@ class CpuPressure:
             return 1.0
         return min(self._idle_share, self._lasting_idle_share)
 
+    def record_poll_lag(self, poll_lag_s: float, now_s: float) -> bool:
+        """Return whether the process itself delays every frame. Call this at each check."""
+        is_behind = poll_lag_s > self.host_delay_s
+        self._lag_start_s = min(self._lag_start_s, now_s - poll_lag_s) if is_behind else math.inf
+        return is_behind
+
     def record_sample(self, times: CpuTimes, measure_delay_share: Callable[[], float], now_s: float) -> None:
         """Call this at intervals of `SAMPLE_INTERVAL_S`, or of more while the process is idle."""
         interval_s, self.sample_time_s, self._saturation = now_s - self.sample_time_s, now_s, None
@@ -93,7 +100,8 @@ class CpuPressure:
         if interval_s == math.inf:  # The waits of the process's start say nothing about the present.
             return
         utilization = (times.required_s - previous.required_s) / interval_s
-        self._busy_end_s = now_s + PARENT_TIMEOUT_S if utilization > MAX_UTILIZATION else -math.inf
+        is_core_full = utilization > MAX_UTILIZATION or now_s > self._lag_start_s + interval_s
+        self._busy_end_s = now_s + PARENT_TIMEOUT_S if is_core_full else -math.inf
         decay = math.pow(0.5, interval_s / _HALF_LIFE_S)
         wait_duration_s, slice_count = times.wait_s - previous.wait_s, times.slice_count - previous.slice_count
         self._wait_sum_s = decay * self._wait_sum_s + wait_duration_s
@@ -108,7 +116,7 @@ class CpuPressure:
         self.crowding_delay_s = 0.0
         if self._lasting_idle_share < _MAX_CROWDED_IDLE_SHARE and self._runnable_count > _MIN_CROWDED_RUNNABLE_COUNT:
             self.crowding_delay_s = _DELAY_PER_RUNNABLE_TASK_S * max(self._runnable_count, runnable_count)
-        delay_share = measure_delay_share() if self.is_host_contended or self.crowding_delay_s else 0.0
+        delay_share = measure_delay_share() if is_core_full or self.is_host_contended or self.crowding_delay_s else 0.0
         self.delay_share = max(delay_share, _DELAY_DECAY_FACTOR * min(self.delay_share, 1.0))
         if self._is_sample_saturated():
             self._lasting_idle_share = min(self._idle_share, self._lasting_idle_share)
@@ -124,6 +132,10 @@ class CpuPressure:
 
     def is_host_saturated(self, now_s: float) -> bool:
         return now_s < self._saturation_end_s
+
+    def is_forwarding_late(self, now_s: float) -> bool:
+        """Return whether frames exceed their bound, and forwarding alone takes all of the available CPU time."""
+        return (self.is_core_full(now_s) or self.is_host_saturated(now_s)) and self.delay_share > 1
 
     def is_host_full(self, now_s: float) -> bool:
         """Return whether a join would delay running streams. Long ticks can leave a crowded host some idle time."""

@@ -6,7 +6,7 @@ also the cheapest, because a nearby node carries them.
 
 state    joins                        ends when
 free     unlimited                    a full host refuses a join
-limited  one for each token; none     the rate, which multiplies while idle time is ample, is high; or
+limited  one for each token; none     the rate, which multiplies while there is room, is high; or
          while the host is full       no join has been refused for `REFUSAL_RETENTION_S`
 """
 
@@ -19,13 +19,12 @@ from relaytree.node.timing import RECOVERY_BOUND_S
 
 REFUSAL_RETENTION_S = 2.5 * RECOVERY_BOUND_S  # Longer than the time between a viewer's retries.
 # Longer ticks keep about 7% idle until the host is about to collapse, so the reserve is above that.
-_RESERVED_IDLE_SHARE, _AMPLE_IDLE_SHARE = 0.09, 0.2
+_RESERVED_IDLE_SHARE = 0.09
 # New channels per second for each present one, at e times the reserve. Ticks lengthen as the host fills, so the idle
 # time falls about exponentially with the load.
 _GROWTH_RATE = 0.015
-_RAMP_DURATION_S = (
-    3 * SAMPLE_INTERVAL_S
-)  # In this time, ample idle time multiplies the rate by its ratio to the reserve.
+# In this time, the idle time multiplies the rate by its ratio to the reserve. So no join waits beside lasting room.
+_RAMP_DURATION_S = 3 * SAMPLE_INTERVAL_S
 _MAX_JOIN_RATE = 100.0
 
 
@@ -45,7 +44,7 @@ class JoinLimiter:
         min_time_s = now_s - REFUSAL_RETENTION_S
         self._refusals = {channel: entry for channel, entry in self._refusals.items() if entry[0] > min_time_s}
         idle_share = self._cpu.available_share
-        if self._is_limited and idle_share >= _AMPLE_IDLE_SHARE:
+        if self._is_limited and idle_share > _RESERVED_IDLE_SHARE:
             self._rate_factor *= math.pow(idle_share / _RESERVED_IDLE_SHARE, interval_s / _RAMP_DURATION_S)
         else:
             self._rate_factor = 1.0

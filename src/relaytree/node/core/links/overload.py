@@ -3,7 +3,7 @@
 import math
 import random
 from collections import deque
-from collections.abc import Hashable
+from collections.abc import Callable, Hashable
 
 from relaytree.model.refusal import Refusal
 from relaytree.node.core.links.capacity import CapacityEstimator
@@ -12,6 +12,7 @@ from relaytree.node.core.links.join_limiter import JoinLimiter
 from relaytree.node.timing import (
     AVOIDANCE_DURATION_S,
     MAX_LAG_S,
+    OVERLAP_DURATION_S,
     PARENT_TIMEOUT_S,
     RECOVERY_BOUND_S,
     SUSPICION_TIMEOUT_S,
@@ -21,11 +22,11 @@ _STARVED_SHARE = 0.55
 
 
 class OverloadState:
-    def __init__(self, name: str, generator: random.Random) -> None:
-        self._name = name
+    def __init__(self, name: str, generator: random.Random, get_backlog_start_s: Callable[[], float]) -> None:
+        self._name, self._get_backlog_start_s = name, get_backlog_start_s
         self.cpu = CpuPressure(name)
         self.joins = JoinLimiter(self.cpu, generator)
-        self.ingress = CapacityEstimator()  # Of all incoming links together, and of the process that reads them.
+        self.ingress = CapacityEstimator()  # Of all incoming links together.
         self.ingress_limit_time_s = -math.inf  # When `ingress`, and not one link, was last found to be the bottleneck.
         self.capacity_loss_time_s = -math.inf  # When that last removed a channel that had not just joined.
         self.egress = CapacityEstimator()  # Of all outgoing links together.
@@ -42,8 +43,9 @@ class OverloadState:
         """Record a split message, a late heartbeat, a stall, or a peer's notice of a shortage."""
         self.queue_sign_time_s = now_s
 
-    def record_stall(self, stall_s: float, now_s: float) -> None:
-        self.stall_end_s = now_s
+    def record_stall(self, stall_s: float, cpu_duration_s: float, now_s: float) -> None:
+        """The process has run for `cpu_duration_s` meanwhile. That work ends, and would only grow if children left."""
+        self.stall_end_s, stall_s = now_s, stall_s - cpu_duration_s
         if stall_s > MAX_LAG_S + self.cpu.host_delay_s:
             self.record_queue_sign(now_s)
             self._stalls.append((now_s, min(stall_s, 2 * MAX_LAG_S)))  # One pause is no slowdown, however long.
@@ -99,6 +101,13 @@ class OverloadState:
 
     def describe_egress_shortage(self, extra_kbps: float = 0.0) -> Refusal:
         return self.egress.describe_shortage(f"egress of {self._name}", extra_kbps)
+
+    def get_backlog_refusal(self, now_s: float) -> Refusal | None:
+        """Return a refusal if repairs and joins already take all the CPU time that forwarding leaves."""
+        if (duration_s := now_s - self._get_backlog_start_s()) < OVERLAP_DURATION_S:
+            return None
+        values = f"{duration_s:.1f} s; the limit is {OVERLAP_DURATION_S:g} s"
+        return Refusal("capacity", f"CPU of {self._name}: repairs and joins have been queued for {values}")
 
     def get_refusal(self, now_s: float) -> Refusal | None:
         """Return why the node is overloaded, or None."""

@@ -32,7 +32,7 @@ class FrameBatch:
 
     def enter_hot_path(self, channel: Channel) -> None:
         node, children = self._node, channel.children
-        if not (channel.is_steady or children.waiting_downstreams or channel in node.changed_channels):
+        if not (channel.is_steady or children.waiting_downstreams or channel in node.updates):
             self._link.source, is_watched = node.plan.index, channel.viewers.listener is not None
             node.channel_table.set_steady_source(channel.buffer.slot, node.plan.index, children.queues, is_watched)
 

@@ -11,7 +11,7 @@ from relaytree.node.core.shortage.ranking import is_replaced
 from relaytree.node.core.state import IncomingLink, NodeState
 from relaytree.node.core.subscriptions.trunk_shortages import TrunkShortageDetector
 from relaytree.node.core.wire import LagReport
-from relaytree.node.timing import MAX_ADMISSION_LAG_S, MIN_QUEUE_DURATION_S, RECOVERY_BOUND_S
+from relaytree.node.timing import MIN_QUEUE_DURATION_S, RECOVERY_BOUND_S
 
 _get_reported_state = attrgetter("is_short", "has_collapsed", "has_recovered")
 
@@ -21,24 +21,21 @@ class QueueMonitor:
         self._node, self._trunks = node, trunks
         self._is_sampling = False
         self._excesses_kbps: dict[IncomingLink, float] = {}  # Those with lasting evidence at the latest sample.
-        self._loads_kbps: dict[IncomingLink, float] = {}  # They are valid until a channel is updated.
-        self._update_count = 0
         self.queued_links: list[IncomingLink] = []
-        self.is_ingress_full = False  # The present queue is that of the node's interface or process.
+        self.is_ingress_full = False  # The present queue is that of the node's interface.
 
-    def sample_ingress(self, poll_lag_s: float, now_s: float) -> bool:
-        """Return whether the monitor is sampling. `poll_lag_s` is the delay that the process adds to every frame."""
+    def sample_ingress(self, now_s: float) -> bool:
+        """Return whether the monitor is sampling."""
         node = self._node
-        poll_lag_s = max(0.0, poll_lag_s - node.overload.cpu.host_delay_s)
-        if poll_lag_s or node.probing_channels:
+        if node.probing_channels:
             node.overload.record_queue_sign(now_s)
         if now_s >= node.overload.queue_sign_time_s + RETENTION_S and not self._has_measurement(now_s):
             if self._is_sampling:
                 self._stop_sampling()
             return False
         self._is_sampling = True
-        self._record_samples(poll_lag_s, now_s)
-        self._locate_bottleneck(poll_lag_s, now_s)
+        self._record_samples(now_s)
+        self._locate_bottleneck(now_s)
         return True
 
     def report_queue(self, link: IncomingLink, now_s: float) -> None:
@@ -96,12 +93,10 @@ class QueueMonitor:
         for link in self._node.incoming_links.values():
             link.capacity.clear_samples()
 
-    def _record_samples(self, poll_lag_s: float, now_s: float) -> None:
-        node, total_kbps, max_lag_s = self._node, 0.0, poll_lag_s
+    def _record_samples(self, now_s: float) -> None:
+        node, total_kbps, max_lag_s = self._node, 0.0, 0.0
         self._excesses_kbps.clear()
         self.queued_links.clear()
-        if node.changed_channels or node.channel_update_count != self._update_count:
-            self._loads_kbps, self._update_count = {}, node.channel_update_count
         for link in node.incoming_links.values():
             capacity = link.capacity
             if not (link.upstreams or capacity.lag_s or capacity.load_kbps):
@@ -114,17 +109,12 @@ class QueueMonitor:
         if self._excesses_kbps:
             node.overload.ingress.measured.record_limit(total_kbps - sum(self._excesses_kbps.values()), now_s)
 
-    def _get_load_kbps(self, link: IncomingLink, now_s: float) -> float:
-        if (load_kbps := self._loads_kbps.get(link)) is None:
-            upstreams = link.upstreams.values()
-            load_kbps = sum([upstream.rate_kbps for upstream in upstreams if not is_replaced(upstream, now_s)])
-            if not any(upstream.is_leaving for upstream in upstreams):  # That state ends with time.
-                self._loads_kbps[link] = load_kbps
-        return load_kbps
-
     def _sample_link(self, link: IncomingLink, now_s: float) -> None:
         node, capacity, reported_state = self._node, link.capacity, _get_reported_state(link.capacity)
-        load_kbps = self._get_load_kbps(link, now_s)
+        replaced_rates_kbps = (
+            round(each.rate_kbps, 6) for each in link.transient_upstreams if is_replaced(each, now_s)
+        )
+        load_kbps = round(link.load_kbps - sum(replaced_rates_kbps), 6)
         link.lag.is_sensitive = node.overload.ingress.measured.get_kbps(now_s) < math.inf
         read_state = link.received_size, link.receive_time_s, link.parser.missing_size > 0
         lag_s = link.lag.sample_lag_s(*read_state, max(link.row.limit_kbps, load_kbps), now_s)
@@ -144,13 +134,11 @@ class QueueMonitor:
         if _get_reported_state(capacity) != reported_state:
             node.report_callback()
 
-    def _locate_bottleneck(self, poll_lag_s: float, now_s: float) -> None:
+    def _locate_bottleneck(self, now_s: float) -> None:
         """Find out whether the bottleneck is the node's own, so that no other parent can help."""
         overload = self._node.overload
         self.is_ingress_full = overload.ingress.has_queue and (
-            self.is_ingress_full
-            or poll_lag_s > MAX_ADMISSION_LAG_S
-            or any(self._shares_ingress(link, now_s) for link in self.queued_links)
+            self.is_ingress_full or any(self._shares_ingress(link, now_s) for link in self.queued_links)
         )
         links = (link for link in self.queued_links if link.capacity.is_lagging and link.capacity.load_kbps)
         paths = {self._node.get_path(link.source) for link in links}

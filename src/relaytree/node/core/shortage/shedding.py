@@ -29,7 +29,7 @@ from relaytree.node.timing import (
     SUSPICION_TIMEOUT_S,
 )
 
-_CPU_SHED_SHARE = 0.05  # Of a node's channels, for each sample of a saturated host.
+_CPU_SHED_SHARE = 0.05  # Of a node's channels, for each sample without enough CPU time.
 
 
 class LoadShedder:
@@ -46,19 +46,19 @@ class LoadShedder:
         return tuple(source for source, time_s in self._shed_times_s.items() if now_s < time_s + RECOVERY_BOUND_S)
 
     def record_cpu_times(self, times: CpuTimes, now_s: float) -> None:
-        """No node knows the excess of a saturated host, so each sheds a share of its channels while one is late.
+        """No node knows the excess of a full core or host, so each sheds a share of its channels while one is late.
 
         It keeps those that it relays, whose children would repair them. They end with their last viewer.
         """
         node, cpu = self._node, self._node.overload.cpu
-        was_late = cpu.is_host_saturated(now_s) and cpu.delay_share > 1
+        was_late = cpu.is_forwarding_late(now_s)
         cpu.record_sample(times, self._measure_delay_share, now_s)
         node.overload.joins.update_tokens(len(node.channels), now_s)
-        if was_late and cpu.is_host_saturated(now_s) and cpu.delay_share > 1:
+        if was_late and cpu.is_forwarding_late(now_s) and (refusal := cpu.get_refusal(now_s)) is not None:
             upstreams = self._ranking.sort_upstreams(node.incoming_links.values(), now_s)
             upstreams = [upstream for upstream in upstreams if not upstream.channel.children.downstreams]
             for upstream in upstreams[: int(_CPU_SHED_SHARE * len(upstreams) + node.generator.random())]:
-                self._shed_channel(upstream, cpu.describe_saturation())
+                self._shed_channel(upstream, refusal)
 
     def check_load(self, poll_lag_s: float, now_s: float) -> float:
         """Return the deadline of the next call. Each sign of a queue must request a check.
@@ -66,7 +66,10 @@ class LoadShedder:
         `poll_lag_s` is the delay that the process itself has added to every frame since the previous call.
         """
         node, overload, monitor = self._node, self._node.overload, self._monitor
-        if not monitor.sample_ingress(poll_lag_s, now_s):
+        if overload.cpu.record_poll_lag(poll_lag_s, now_s):
+            for link in node.incoming_links.values():  # Their bytes wait for this process.
+                link.lag.record_interruption(now_s)
+        if not monitor.sample_ingress(now_s):
             return math.inf
         if monitor.queued_links or monitor.is_ingress_full:
             self._end_failed_probes(now_s)
@@ -75,7 +78,7 @@ class LoadShedder:
         for link in monitor.queued_links:
             self._trunks.check_link(link, now_s)
             if link.capacity.is_overloaded or (link.capacity.has_lasting_shortage and link.capacity.has_lost_capacity):
-                for upstream in self._ranking.sort_upstreams([link], now_s):
+                for upstream in self._ranking.sort_upstreams([link], now_s) if link.capacity.has_evidence else ():
                     node.note_slow_path(upstream.channel, link.capacity.slowdown_start_s)
                 if not monitor.is_ingress_full:
                     self._remove_excess(link.capacity, [link], now_s)
@@ -87,8 +90,6 @@ class LoadShedder:
                 for upstream in self._ranking.sort_upstreams([link], now_s):
                     self._leave_parent(upstream, now_s)
         self._shed_trunk_detours(now_s)
-        for channel in node.channels.values() if overload.is_stalling(now_s) else ():
-            node.note_slow_path(channel)
         return now_s
 
     def _measure_delay_share(self) -> float:
@@ -112,7 +113,6 @@ class LoadShedder:
             return
         upstreams = self._select_upstreams(estimator, links, estimator.compute_excess_kbps(), now_s)
         if upstreams:
-            estimator.measured.record_limit(estimator.capacity_kbps, now_s)
             for relieved_estimator in (node.overload.ingress, *(link.capacity for link in links)):
                 relieved_estimator.record_relief()
         refusals = [describe_shortage(node, upstream.link, estimator) for upstream in upstreams]
@@ -215,7 +215,7 @@ class LoadShedder:
 
 def _is_shedding_due(estimator: CapacityEstimator, now_s: float) -> bool:
     """Unlike a repair, shedding ends streams, so it waits until a stall or an earlier relief would have drained."""
-    if not estimator.is_overloaded or estimator.queue_duration_s < OVERLAP_DURATION_S:
+    if not (estimator.is_overloaded and estimator.has_evidence) or estimator.queue_duration_s < OVERLAP_DURATION_S:
         return False
     if estimator.is_relief_pending(now_s):
         return False

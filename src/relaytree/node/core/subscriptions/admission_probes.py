@@ -63,6 +63,8 @@ def check_admission(
 
 def _can_displace(node: NodeState, channel: Channel, link: IncomingLink, kind: RequestKind, now_s: float) -> bool:
     """Return whether `channel` fits each measured capacity of its path once the lower priorities are shed."""
+    if not node.has_lower_priority(channel.index):
+        return False
     definitions, links = node.plan.directory.channels, node.incoming_links.values()
     priority, rate_kbps = definitions[channel.index].priority, node.plan.get_descriptor(channel.index).mean_kbps
     is_displacing = False

@@ -8,7 +8,7 @@ from relaytree.model import admission
 from relaytree.model.node_plan import Link
 from relaytree.model.rate_requests import TARGET_DURATIONS_S, Purpose
 from relaytree.model.refusal import Refusal
-from relaytree.model.sizing import Load, compute_channel_load
+from relaytree.model.sizing import Descriptor, Load, compute_channel_load
 from relaytree.node.core.buffers.expiry_history import encode_history
 from relaytree.node.core.buffers.ranges import decode_range
 from relaytree.node.core.forwarding import clock_notices, frames, histories, paced_subscriptions, replays
@@ -89,7 +89,7 @@ class DownstreamManager:
             downstream.min_spare_kbps = message.min_spare_kbps
             if message.has_alternative != downstream.has_alternative:
                 downstream.has_alternative = message.has_alternative
-                self._node.mark_changed(downstream.channel)
+                self._node.request_update(downstream.channel)
         elif isinstance(message, RequestFrames):
             self._handle_frame_request(downstream, message)
         elif isinstance(message, RequestHistory):
@@ -97,22 +97,26 @@ class DownstreamManager:
         else:
             self.close_downstream(downstream)
 
-    def apply_row(self, link: OutgoingLink, row: Link, have_envelopes_changed: bool) -> None:
+    def apply_row(self, link: OutgoingLink, row: Link) -> None:
         """Adopt the link's row of a new epoch. Admitted subscriptions stay, whatever the new limit."""
         if row.fixed_delay_ms != link.row.fixed_delay_ms:
             for downstream in link.downstreams.values():
                 downstream.channel.children.clear_notified_delay()
-                self._node.mark_changed(downstream.channel)
+                self._node.request_poll(downstream.channel)
         link.row = row
         if link.join_slack_ms < row.queue_delay_ms:
             joins = (each for each in link.downstreams.values() if each.kind is RequestKind.JOIN)
             link.join_slack_ms = max(0.0, min(map(self._compute_slack_ms, joins), default=math.inf))
-        if have_envelopes_changed:
-            link.load = admission.NO_LOAD
-            for index, downstream in link.downstreams.items():
-                downstream.load = compute_channel_load(self._node.plan.get_descriptor(index))
-                link.load = admission.add_load(link.load, downstream.load)
         self._update_rate(link)
+
+    def update_loads(self, channel: Channel, descriptor: Descriptor) -> None:
+        """Adopt a new epoch's descriptor. `apply_row` then sets the rates of the links."""
+        load = compute_channel_load(descriptor)
+        for downstream in channel.children.downstreams.values():
+            if downstream.load != load:
+                link = downstream.link
+                link.load = admission.add_load(admission.add_load(link.load, load), downstream.load, -1)
+                downstream.load = load
 
     def resume_deferred_prepares(self, link: OutgoingLink) -> None:
         prepares, link.deferred_prepares = link.deferred_prepares, {}
@@ -221,7 +225,7 @@ class DownstreamManager:
             downstream.next_sequence, downstream.next_offset = request.next_sequence, request.next_offset
             downstream.subscribe_time_s, downstream.has_takeover = self._node.clock(), request.has_takeover
             downstream.channel.children.set_viewer_count(downstream, request.viewer_count)
-            self._node.mark_changed(downstream.channel)
+            self._node.request_update(downstream.channel)
 
     def _admit_request(self, link: OutgoingLink, request: Prepare | Subscribe) -> Downstream | None:
         node = self._node
@@ -252,7 +256,7 @@ class DownstreamManager:
         downstream.is_behind_origin = isinstance(request, Prepare) and request.is_behind_origin
         downstream.next_sequence, downstream.has_takeover = request.next_sequence, request.has_takeover
         if kind is RequestKind.REPAIR:
-            downstream.repair_time_s = node.clock()
+            downstream.repair_time_s, link.displacement_limit = node.clock(), (-math.inf, (0, 0))
         elif isinstance(request, Subscribe) and kind is RequestKind.JOIN:
             admission_probes.add_downstream(node, downstream, request.is_admission_probe, node.clock())
         if follows_shed_repair:
@@ -260,7 +264,7 @@ class DownstreamManager:
         link.load, link.downstreams[channel.index] = total_load, downstream
         link.shaper.set_load(total_load)
         channel.children.add_request(downstream)
-        node.mark_changed(channel)
+        node.request_update(channel)
         return downstream
 
     def _check_overload(self, request: Prepare | Subscribe, rate_kbps: float, kind: RequestKind) -> Refusal | None:
@@ -270,6 +274,9 @@ class DownstreamManager:
             is_exempt = (is_limited and not overload.cpu.is_core_full(now_s)) or node.has_high_priority(request.channel)
             if kind is RequestKind.MOVE or not is_exempt:
                 return refusal
+        is_new_work = kind is not RequestKind.REPAIR and not node.has_high_priority(request.channel)
+        if is_new_work and (refusal := overload.get_backlog_refusal(now_s)) is not None:
+            return refusal
         if kind is RequestKind.MOVE and now_s < overload.ingress_limit_time_s + AVOIDANCE_DURATION_S:
             return overload.describe_ingress_shortage()
         if kind is RequestKind.JOIN and not overload.egress.can_add_load(rate_kbps, now_s):
@@ -295,20 +302,27 @@ class DownstreamManager:
         """A repair displaces the repairs of its failure. With a leader, only an epoch displaces other streams."""
         node, now_s = self._node, self._node.clock()
         priority = node.plan.directory.channels[request.channel].priority
+        if request.kind is not RequestKind.REPAIR and (node.has_leader or not node.has_lower_priority(request.channel)):
+            return []
+        if now_s < link.displacement_limit[0] and (priority, request.viewer_count) <= link.displacement_limit[1]:
+            return []
         children = [child for child in link.downstreams.values() if node.get_child_rank(child)[0] <= priority]
         lower_children = [child for child in children if node.get_child_rank(child)[0] < priority]
         if request.kind is not RequestKind.REPAIR:
-            return [] if node.has_leader else lower_children
+            return lower_children
         min_time_s = now_s - RECOVERY_BOUND_S
         repairs = [child for child in children if child.repair_time_s > min_time_s]
         if any(child.repair_time_s < now_s - DISPLACEMENT_DURATION_S for child in repairs):
             repairs = [child for child in repairs if child.phase is not Phase.GRANTED]
-        return [child for child in lower_children if child.repair_time_s > min_time_s or not node.has_leader] + [
+        candidates = [child for child in lower_children if child.repair_time_s > min_time_s or not node.has_leader] + [
             child
             for child in repairs
             if node.get_child_rank(child)[0] == priority
             and DISPLACEMENT_FACTOR * child.viewer_count < request.viewer_count
         ]
+        if not candidates:  # The repairs of one failure arrive together, in descending rank.
+            link.displacement_limit = now_s + CHECK_INTERVAL_S, (priority, request.viewer_count)
+        return candidates
 
     def _is_displaceable_after_grant(self, downstream: Downstream) -> bool:
         """Only the first repair of a recent loss is. New streams start on others, or restart their stall timeout."""
@@ -472,7 +486,7 @@ class DownstreamManager:
             new_starts = replays.collect_resume_starts(downstream) - old_starts
             replays.announce_origin_times(self._node, downstream, new_starts)
         if channel.missing_ranges:
-            self._node.mark_changed(channel)
+            self._node.request_update(channel)
 
     def _update_rate(self, link: OutgoingLink) -> None:
         """Above the limit the rate only falls, because the planner may release the reservation down to a report."""

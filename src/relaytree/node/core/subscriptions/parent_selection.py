@@ -1,7 +1,7 @@
 """Which parent a node asks for a channel that it does not receive. The planner's link sizing mirrors these rules."""
 
 import math
-from collections.abc import Container
+from collections.abc import Container, Iterator
 from typing import NamedTuple
 
 from relaytree.model.admission import MIN_DEPUTY_SPARE_SHARE, add_load, can_admit_load
@@ -70,24 +70,10 @@ def select_parent(
     """Return the link of the next parent to ask, for a channel with no healthy upstream."""
     if check_planned_capacity(node, channel) is not None:
         return None
-    primary, backup = channel.route.parents
-    if not demand.requires_backup:
-        parents = [primary]
-    elif demand.kind is RequestKind.REPAIR and _has_failed_primary_path(channel):
-        # The failure may be anywhere on the primary path, and only the backup plane has spare capacity for it.
-        parents = [backup, primary]
-    else:
-        parents = [primary, backup]
-    if demand.requires_backup and demand.kind is RequestKind.REPAIR:
-        parents += find_fallback_parents(node, channel)
-        if _is_primary_path_reversed(node, channel):
-            parents.sort(key=lambda parent: parent == primary or parent in node.plan.site_edges)
-        if is_epoch_overdue(node, channel) and not channel.is_path_slow(node.clock()):
-            parents += _find_parents_with_capacity(node, channel)
-    elif demand.kind is RequestKind.JOIN:
-        parents += find_substitute_relays(node, channel)
     avoided_link, now_s = None, node.clock()
-    for parent in (each for each in parents if each not in excluded_parents):
+    for parent in _iterate_parents(node, channel, demand):
+        if parent in excluded_parents:
+            continue
         is_independent = not _depends_on_node(channel, parent) or _can_supply_repair(channel, parent, demand)
         if is_independent and (link := get_usable_link(node, channel, parent)) is not None:
             if not (link.is_avoided(now_s) or (link.capacity.is_lagging and is_new_load(channel))):
@@ -98,6 +84,43 @@ def select_parent(
     # A child's alternative may have no room for joins, and only a trial shows that the link's capacity has returned.
     is_trial = demand.kind is RequestKind.JOIN and avoided_link.capacity.is_valid(now_s)
     return avoided_link if is_trial and not avoided_link.is_source_slow else None
+
+
+def _iterate_parents(node: NodeState, channel: Channel, demand: Demand) -> Iterator[int]:
+    """Yield the parents in the order in which they are asked. The later ones cost a search of all links."""
+    primary, backup = channel.route.parents
+    if not demand.requires_backup:
+        parents = [primary]
+    elif demand.kind is RequestKind.REPAIR and _has_failed_primary_path(channel):
+        # The failure may be anywhere on the primary path, and only the backup plane has spare capacity for it.
+        parents = [backup, primary]
+    else:
+        parents = [primary, backup]
+    if demand.requires_backup and demand.kind is RequestKind.REPAIR:
+        if _is_primary_path_reversed(node, channel):
+            parents += find_fallback_parents(node, channel)
+            yield from sorted(parents, key=lambda parent: parent == primary or parent in node.plan.site_edges)
+        else:
+            yield from parents
+            yield from find_fallback_parents(node, channel)
+        if is_epoch_overdue(node, channel) and not channel.is_path_slow(node.clock()):
+            yield from _find_parents_with_capacity(node, channel)
+    else:
+        yield from parents
+        if demand.kind is RequestKind.JOIN:
+            yield from find_substitute_relays(node, channel)
+
+
+def has_new_idle_primary(node: NodeState, channel: Channel) -> bool:
+    """Return whether an epoch has replaced the lost parent by one that has CPU time for the repair.
+
+    The standby gets all repairs of a failure, whereas the epoch spreads them over the site.
+    """
+    route = channel.route
+    if route.last_parent in (NO_NODE, route.parents[0]) or _depends_on_node(channel, route.parents[0]):
+        return False
+    link = get_usable_link(node, channel, route.parents[0])
+    return link is not None and not (link.is_source_busy(node.clock()) or link.is_avoided(node.clock()))
 
 
 def select_parent_for_late_path(node: NodeState, channel: Channel) -> IncomingLink | None:
@@ -270,7 +293,7 @@ def _find_parents_with_capacity(node: NodeState, channel: Channel) -> list[int]:
         for source, link in links.items()
         if (nodes[source].role == "edge" or source == origin)
         and source not in channel.route.tried_parents
-        and can_admit_load(link.row, add_load(load, (sum(each.rate_kbps for each in link.upstreams.values()), 0, 0)))
+        and can_admit_load(link.row, add_load(load, (link.load_kbps, 0, 0)))
     ]
     return sorted(sources, key=lambda each: (each != origin, each in plan.site_edges, -links[each].row.limit_kbps))
 

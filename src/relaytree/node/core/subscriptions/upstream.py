@@ -7,7 +7,7 @@ which failures, epochs and answers arrive does not matter.
 import contextlib
 import heapq
 import math
-from collections import defaultdict
+from collections import Counter, defaultdict
 
 from relaytree.model.node_plan import NO_NODE
 from relaytree.model.origin_assignment import EPOCH_SHIFT
@@ -37,6 +37,7 @@ from relaytree.node.core.subscriptions.parent_selection import (
     find_substitute_relays,
     get_usable_link,
     has_alternative,
+    has_new_idle_primary,
     is_epoch_overdue,
     is_new_load,
     is_parent_cut_off,
@@ -137,6 +138,7 @@ class UpstreamManager:
         self._node = node
         self._subscription_id = node.incarnation
         self._retry_budgets: defaultdict[int, RetryBudget] = defaultdict(RetryBudget)  # By primary parent.
+        self._granted_retry_counts: Counter[int] = Counter()  # The same, since the last `release_retries`.
 
     def handle_message(self, link: IncomingLink, message: ChannelMessage) -> None:
         upstream = link.upstreams.get(message.channel)
@@ -173,7 +175,7 @@ class UpstreamManager:
                 self._adopt_slowness(upstream, message.is_slow, message.slowdown_age_ms)
             channel.buffer.note_sequence(message.last_sequence)
             channel.buffer.note_keyframe(message.keyframe_sequence)
-            self._node.mark_changed(channel)
+            (self._node.request_update if upstream.is_healthy else self._node.mark_changed)(channel)
         elif isinstance(message, ClockNotice):
             upstream.clock_offsets_ms = message.offsets_ms
             clock_notices.adopt_parent_offsets(self._node, upstream)
@@ -208,11 +210,14 @@ class UpstreamManager:
     def _send_cycle_probe(self, upstream: Upstream, received_probe: CycleProbe | None = None) -> None:
         """The first node that can ask another site becomes `initiator`. Any other may end all requests of the cycle."""
         node, channel = self._node, upstream.channel
-        other_link = select_parent(node, channel, compute_demand(channel), excluded_parents=node.plan.site_edges)
-        can_leave = upstream is channel.route.candidate and other_link is not None
+        can_leave = (
+            upstream is channel.route.candidate
+            and not (received_probe is not None and received_probe.has_alternative)
+            and select_parent(node, channel, compute_demand(channel), node.plan.site_edges) is not None
+        )
         probe = CycleProbe(channel.index, node.plan.index, 0, can_leave, upstream.subscription_id)
         if received_probe is not None:
-            if received_probe.has_alternative or not can_leave:
+            if not can_leave:
                 probe = received_probe
             probe.hop_count = received_probe.hop_count + 1
         node.send_to_parent(upstream.link, probe)
@@ -224,7 +229,7 @@ class UpstreamManager:
         if upstream.is_subscribed:
             fields = channel.index, link.source, node.plan.index, upstream.subscription_id
             node.record_subscription_event("subscription_closed", *fields)
-        del link.upstreams[channel.index]
+        link.remove_upstream(upstream)
         channel.leave_hot_path()
         if upstream is route.candidate:
             route.candidate = None
@@ -249,8 +254,10 @@ class UpstreamManager:
                 route.tried_parents.add(upstream.link.source)
             is_cut_off = is_known_to_parent and refusal.reason == "unreachable"
             route.cut_off_parent = upstream.link.source if is_cut_off else NO_NODE
+        # A suspected parent is later disconnected, while the repairs of its channels are pending.
+        is_replaced = upstream is route.active and upstream.link.is_silent and route.candidate is not None
         self.close_upstream(upstream, is_known_to_parent)
-        self._node.mark_changed(channel)
+        (self._node.request_poll if is_replaced else self._node.mark_changed)(channel)
 
     def fail_overloaded_upstream(self, upstream: Upstream, refusal: Refusal) -> None:
         upstream.channel.route.overload = refusal
@@ -274,6 +281,7 @@ class UpstreamManager:
 
     def start_leaving(self, upstream: Upstream, now_s: float) -> None:
         upstream.is_leaving, upstream.channel.route.leave_time_s = True, now_s
+        upstream.link.transient_upstreams[upstream] = None
 
     def record_loss(self, channel: Channel, loss_time_s: float) -> None:
         channel.route.loss_time_s = loss_time_s
@@ -315,6 +323,9 @@ class UpstreamManager:
         """Adopt the route of an epoch."""
         route = channel.route
         candidate, loss_time_s = route.candidate, route.loss_time_s
+        is_awaiting_parent = candidate is not None and candidate.is_repair and candidate.link.source in parents
+        if is_awaiting_parent and parents == route.parents and not (route.tried_parents or route.retry_time_s):
+            return  # Its next poll is scheduled, and one failure causes many epochs.
         # A repair that is still pending yields to a new primary parent, whose path is shorter.
         is_overdue = loss_time_s is not None and self._node.clock() >= loss_time_s + timing.MAX_RETRY_DELAY_S
         if candidate is not None and (
@@ -329,6 +340,8 @@ class UpstreamManager:
             return
         # A repair causes an epoch every 0.15 s. Each permits one retry, and only a new route restarts the backoff.
         retry_count = route.retry_count if parents == route.parents and not channel.is_healthy else 0
+        if parents != route.parents:
+            self._node.request_update(channel)
         route.parents = parents
         self.allow_retry(channel)
         route.retry_count = retry_count
@@ -407,7 +420,7 @@ class UpstreamManager:
             route.retry_time_s = (
                 route.move_time_s + timing.MIN_RETRY_DELAY_S + self._node.overload.cpu.round_trip_delay_s
             )
-        self._node.mark_changed(channel)
+        self._node.request_poll(channel)
 
     def update_upstreams(self, channel: Channel, now_s: float) -> PathState:
         """Open and close subscriptions for a channel that has viewers or children; return the state of its path."""
@@ -455,7 +468,7 @@ class UpstreamManager:
         elif upstream.phase is not (Phase.PREPARING if isinstance(answer, Ready) else Phase.PENDING):
             raise LinkProtocolError(f"{type(answer).__name__} for channel {answer.channel} in {upstream.phase}")
         elif isinstance(answer, Ready):
-            upstream.phase = Phase.READY
+            upstream.phase, upstream.link.transient_upstreams[upstream] = Phase.READY, None
         elif (
             answer.admission_state is AdmissionState.ABOVE_CAPACITY
             and upstream.is_repair
@@ -508,7 +521,9 @@ class UpstreamManager:
         upstream.phase, upstream.standby = Phase.GRANTED, None
         self._adopt_slowness(upstream, grant.is_slow)
         route.active, route.previous, route.candidate = upstream, route.active, None
+        upstream.link.transient_upstreams.pop(upstream, None)
         if (previous := route.previous) is not None:
+            previous.link.transient_upstreams[previous] = None
             overlap_s = timing.GAP_TIMEOUT_S if upstream.is_repair else timing.OVERLAP_DURATION_S
             previous.deadline_s = now_s + overlap_s
             upstream.overlap_sequence = max(channel.buffer, default=previous.grant_sequence) + 1
@@ -609,11 +624,16 @@ class UpstreamManager:
         route.is_blocked = route.is_shed = route.is_held = False
         if route.has_retry_slot:
             route.has_retry_slot = False
-            self._release_retries(route.parents[0])
+            self._granted_retry_counts[route.parents[0]] += 1
 
-    def _release_retries(self, primary: int) -> None:
+    def release_retries(self, now_s: float) -> None:
         """A granted retry lets twice as many go at once, so that all return within a few round trips of a heal."""
-        node, now_s = self._node, self._node.clock()
+        while self._granted_retry_counts:
+            primary, count = self._granted_retry_counts.popitem()
+            self._release_retries(primary, 2 * count, now_s)
+
+    def _release_retries(self, primary: int, count: int, now_s: float) -> None:
+        node = self._node
         channels = [
             channel
             for channel in node.off_primary_channels
@@ -621,10 +641,10 @@ class UpstreamManager:
             and channel.route.parents[0] == primary
             and channel.route.retry_time_s > now_s
         ]
-        for channel in heapq.nlargest(2, channels, key=node.get_rank):
+        for channel in heapq.nlargest(count, channels, key=node.get_rank):
             channel.route.retry_time_s = now_s
             node.mark_changed(channel)
-        if len(channels) <= 2:
+        if len(channels) <= count:
             self._retry_budgets.pop(primary, None)
 
     def _advance_move(self, channel: Channel, now_s: float) -> None:
@@ -689,6 +709,8 @@ class UpstreamManager:
         channel, link = active.channel, self._node.incoming_links.get(active.channel.route.parents[0])
         if link is None:
             return 0.0
+        if self._node.is_busy(now_s) or link.is_source_busy(now_s):  # Repairs and joins come first.
+            return timing.MAX_RETRY_DELAY_S
         if link.is_avoided(now_s) and not active.link.is_avoided(now_s):
             return min(link.avoidance_end_s - now_s, timing.RECOVERY_BOUND_S)
         refusal = admission_probes.check_admission(self._node, channel, link, RequestKind.MOVE, now_s)
@@ -793,6 +815,9 @@ class UpstreamManager:
         if candidate.kind is RequestKind.MOVE and demand.kind is not RequestKind.MOVE:
             return not _is_repaired_above(candidate.channel, demand)  # Then no repair would take its place.
         source, channel = candidate.link.source, candidate.channel
+        is_queued = candidate.is_repair and candidate.link.is_source_busy(self._node.clock())
+        if is_queued and has_new_idle_primary(self._node, channel):
+            return True
         if source in channel.route.parents or (candidate.is_repair and is_epoch_overdue(self._node, channel)):
             return False
         if candidate.kind is RequestKind.JOIN and source in find_substitute_relays(self._node, channel):
@@ -854,7 +879,7 @@ class UpstreamManager:
         deadline_s = now_s + timing.PREPARE_TIMEOUT_S + self._compute_extra_timeout_s(channel, link)
         upstream = Upstream(channel, link, self._subscription_id, demand.kind, Phase.PREPARING, deadline_s)
         channel.route.candidate = link.upstreams[channel.index] = upstream
-        upstream.rate_kbps = node.plan.get_descriptor(channel.index).mean_kbps
+        link.set_upstream_rate(upstream, node.plan.get_descriptor(channel.index).mean_kbps)
         admission_probes.add_upstream(node, upstream, now_s)
         if demand.kind is RequestKind.MOVE:
             if len(link.upstreams) == 1:  # The answer precedes `Ready`.
