@@ -2,13 +2,17 @@
 
 from functools import partial
 
+import numpy as np
 import pytest
+from msgspec.structs import replace
 
+from relaytree.model.scenario import DEMAND_DTYPE, Operation, Scenario
 from relaytree.testbed.history.events import read_event_logs
 from relaytree.testbed.load.timing import sleep_until
 from tests.bill_model.test_leased_scenarios import lease_trunks
 from tests.support.cluster import assert_passed, create_scenario
-from tests.support.virtual_time import simulate_scenario
+from tests.support.planning import create_channel, create_topology, create_trunk
+from tests.support.virtual_time import read_streams, simulate_scenario
 
 SIZE_MBPS = 200.0
 
@@ -43,3 +47,16 @@ def test_promises_hold_and_the_report_charges_the_leases(tmp_path, script):
         for leases in read_leases(tmp_path)
     ]
     assert min(costs) - 1e-6 <= report.bill.origin + report.bill.trunk <= max(costs) + 1e-6
+
+
+@pytest.mark.parametrize(("sizes_mbps", "max_lease_mbps"), [((100, 1000), 100), ((15, 1000), 15), ((), 9)])
+def test_backlog_of_a_stall_passes_within_the_lease(tmp_path, sizes_mbps, max_lease_mbps):
+    trunk = replace(create_trunk(0, 1, capacity_mbps=10_000), lease_sizes_mbps=sizes_mbps, min_term_s=86400)
+    demand, stall = np.array([(0, 0, 1, 1)], DEMAND_DTYPE), Operation(5.1, "stall", "channel:channel-0", 2.5)
+    scenario = Scenario(create_topology([1], [trunk], [create_channel(0, 4000)]), demand, operations=(stall,))
+    simulate_scenario(scenario, tmp_path, 20)
+    assert max(kbps for leases in read_leases(tmp_path) for _, _, kbps in leases) <= 1000 * max_lease_mbps
+    (stream,) = read_streams(tmp_path)
+    assert (stream.request.outcome, stream.request.gaps) == ("closed", [])
+    assert bool(stream.request.late_records) or stream.delays_s.max() < stream.pair.delay_bound_s
+    assert stream.delays_s[-1] < stream.pair.delay_bound_s

@@ -273,11 +273,18 @@ def _limit_to_leases(network: Network, leases: Leases, epoch: int, rows: Positio
     promised_kbps = np.where(
         is_overdue, ledger["reserved_kbps"], ledger["excess_kbps"].clip(0, ledger["reserved_kbps"])
     )
-    # A lease without sizes has no free part, so it includes the optional headroom.
-    has_optional = ~np.isin(links["hop"][rows], np.flatnonzero(network.tariffs.has_sizes))
-    whole_kbps = sum_requested_kbps(requests, ledger["reserved_kbps"][rows]) * has_optional
-    promised_kbps[rows] = np.maximum.reduce([promised_kbps[rows], sum_promised_kbps(requests), whole_kbps])
-    return leases.limit_reservations(network.sum_by_trunk(promised_kbps))
+    promised_kbps[rows] = np.maximum(promised_kbps[rows], sum_promised_kbps(requests))
+    required_kbps = network.sum_by_trunk(promised_kbps)
+    if (has_term_only := network.tariffs.has_history & ~network.tariffs.has_sizes).any():
+        # No rounding leaves such a lease a free part, so it has the optional headroom, and room for one backlog.
+        backlog_kbps = network.sum_by_trunk(links["rate_kbps"]).clip(0, state.channels["rate_kbps"].max(initial=0))
+        backlog_kbps = backlog_kbps.clip(max=network.trunks["capacity_kbps"] - required_kbps).round()
+        promised_kbps[rows] = np.maximum(
+            promised_kbps[rows], sum_requested_kbps(requests, ledger["reserved_kbps"][rows])
+        )
+        whole_kbps = np.maximum(network.sum_by_trunk(promised_kbps), required_kbps + backlog_kbps)
+        required_kbps = np.where(has_term_only, whole_kbps, required_kbps)
+    return leases.limit_reservations(required_kbps)
 
 
 def _request_lasting_rates(inputs: RateInputs, rows: Positions) -> Indexes:
