@@ -1,5 +1,8 @@
 """`event add` confirms an edge only if it fits beside the events that are already scheduled."""
 
+from datetime import UTC, datetime, timedelta
+from unittest.mock import Mock
+
 import pytest
 from msgspec.structs import replace
 
@@ -41,3 +44,11 @@ def test_added_edge_is_unconfirmed_without_an_estimate() -> None:
     new_topology = replace(topology, nodes=(*topology.nodes, Node("new-1", 1, "edge", 100)))
     directives = Directives(events=(replace(create_event("a", 0, 1), sites=None),))
     assert events.add_new_edges(directives, topology, new_topology).events[0].list_confirmed_edges() == [1]
+
+
+def test_repeated_site_of_an_event_is_looked_up_once(monkeypatch):
+    topology, now = create_topology([1], []), datetime.now(UTC)
+    monkeypatch.setattr(events.names, "find_site_edges", lookup := Mock(return_value=[1]))
+    request = events.EventRequest(topology.channels[0].name, 1, now, now + timedelta(1), sites=["site-1"] * 1000)
+    assert events.create_event(topology, "final", request, now.timestamp()).edges == (1,)
+    assert lookup.call_count == 1

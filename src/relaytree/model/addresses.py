@@ -1,5 +1,6 @@
 """Network addresses, written as `host:port` or `[IPv6 address]:port`."""
 
+import ipaddress
 import re
 
 from relaytree.model.errors import InputError
@@ -11,6 +12,18 @@ _HTTP_URL_PATTERN = re.compile(r"https?://(?P<host>[\w.-]+|\[[\w:.]+\])(:(?P<por
 
 def is_valid_address(address: str, min_port: int = 0) -> bool:
     """A listener may have port 0, which selects a free port."""
+    if not _can_split_address(address, min_port):
+        return False
+    try:
+        if address.startswith("["):
+            ipaddress.IPv6Address(address[1 : address.index("]")])
+    except ValueError:
+        return False
+    return True
+
+
+def _can_split_address(address: str, min_port: int = 0) -> bool:
+    """A topology that 9b0c0df9 saved may have any host in brackets."""
     match = _ADDRESS_PATTERN.fullmatch(address)
     if match is None or not min_port <= int(match["port"]) <= _MAX_PORT:
         return False
@@ -28,7 +41,7 @@ def is_valid_http_url(url: str) -> bool:
 
 
 def split_address(address: str) -> tuple[str, int]:
-    if not is_valid_address(address):
+    if not _can_split_address(address):
         raise InputError(f"address {address!r} is invalid; expected HOST:PORT with a port of at most {_MAX_PORT}")
     host, _, port = address.rpartition(":")
     return host.strip("[]"), int(port)

@@ -45,10 +45,11 @@ def create_event(topology: Topology, name: str, request: EventRequest, now_s: fl
         raise InputError(f"end_time is {request.end_time}; expected a future time after {request.start_time}")
     if len(name) > MAX_EVENT_NAME_LENGTH:
         raise InputError(f"the event's name has {len(name)} characters; the limit is {MAX_EVENT_NAME_LENGTH}")
-    edges = {names.find_edge(topology, edge) for edge in request.edges}
-    edges.update(edge for site in request.sites for edge in names.find_site_edges(topology, site))
+    edges = {names.find_edge(topology, edge) for edge in dict.fromkeys(request.edges)}
+    site_names = dict.fromkeys(request.sites)
+    edges.update(edge for site in site_names for edge in names.find_site_edges(topology, site))
     channel, sorted_edges = names.find_channel(topology, request.channel), sorted(edges) or names.list_edges(topology)
-    sites = tuple(sorted({names.find_site(topology, site) for site in request.sites})) if edges else None
+    sites = tuple(sorted({names.find_site(topology, site) for site in site_names})) if edges else None
     return AudienceEvent(name, channel, tuple(sorted_edges), request.viewer_count, start_time_s, end_time_s, sites)
 
 

@@ -292,7 +292,9 @@ class AdminApi:
         async with self._event_lock:
             base, demand = await self._get_plan_and_demand()
             topology, epoch = base.topology, None
-            event = events.create_event(topology, request.match_info["name"], body, time.time())
+            event = await asyncio.to_thread(
+                events.create_event, topology, request.match_info["name"], body, time.time()
+            )
             preview, refusals, estimated_event = await self._estimate_event(base, demand, event)
 
             def create_change(plan: Plan) -> tuple[Topology, Directives]:

@@ -1,7 +1,5 @@
 """Prometheus's HTTP service discovery. Every replica answers from its saved plan, so it works without a leader."""
 
-from urllib.parse import urlsplit
-
 from aiohttp import web
 
 from relaytree.controller.planner.replica import PlannerReplica
@@ -39,6 +37,7 @@ def _get_node_url(node: Node, scheme: str) -> str:
 
 
 def _create_target(url: str, name: str, role: str, site: str) -> dict[str, object]:
-    parts = urlsplit(url)
-    location = {"__scheme__": parts.scheme, "__metrics_path__": f"{parts.path.rstrip('/')}/metrics"}
-    return {"targets": [parts.netloc], "labels": {"instance": name, "role": role, "site": site, **location}}
+    # `urlsplit` rejects a mistyped IPv6 address, which a topology of 9b0c0df9 may have.
+    scheme, _, authority, path = f"{url.rstrip('/')}/metrics".split("/", 3)
+    location = {"__scheme__": scheme.removesuffix(":"), "__metrics_path__": f"/{path}"}
+    return {"targets": [authority], "labels": {"instance": name, "role": role, "site": site, **location}}
