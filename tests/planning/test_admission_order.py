@@ -230,6 +230,45 @@ def test_preemption_counts_the_viewers_that_it_would_end(viewer_counts):
     assert driver.get_refusal_reasons() == {(0, FAR): "capacity"}
 
 
+@pytest.mark.parametrize("cause", ["crash", "drain"])
+def test_change_of_origin_keeps_routes_that_fit_only_one_way(cause):
+    """Channel 0 has the dearer path, which it would exchange for the cheaper one that only channel 1 can use."""
+    sites = tuple(Site(f"site-{index}", 0.5, 0.01) for index in range(5))
+    nodes = tuple(Node(f"node-{index}", index, "edge" if index >= NEAR else "origin", LARGE_MBPS) for index in range(5))
+    trunks = (
+        *(create_trunk(*ends) for ends in [(ORIGIN, NEAR), (BACKUP, NEAR), (FAR, 4)]),
+        create_trunk(NEAR, FAR, 0.1, capacity_mbps=ONE_CHANNEL_MBPS),
+        create_trunk(NEAR, 4, 5, capacity_mbps=ONE_CHANNEL_MBPS),
+    )
+    channels = tuple(replace(create_channel(index), backup_origin=BACKUP) for index in range(2))
+    driver = EngineDriver(Topology(sites, nodes, trunks, channels))
+    for origin in (ORIGIN, BACKUP):
+        report_publishers(driver, origin, [0, 1])
+    request_pairs(driver, [(1, FAR)])
+    assert len(request_pairs(driver, [(0, 4)], 100)) == 2
+    if cause == "crash":
+        driver.engine.set_lost(frozenset([ORIGIN]), frozenset())
+    else:
+        driver.engine.set_directives(Directives(drained_nodes=frozenset([ORIGIN])))
+    results = driver.run_for(0.1)
+    assert not (list_refused_pairs(results) or len(driver.engine.withheld_refusals))
+    assert not any(assignment.is_blocked for assignment in driver.plan.origin_assignments.values())
+
+
+def test_apply_during_a_cut_gives_an_idle_event_nothing():
+    driver = create_full_trunk()
+    driver.engine.set_directives(Directives(events=(AudienceEvent("final", 2, (NEAR, FAR), 1000, 0.0, 1e6),)))
+    driver.set_viewers(WAITING_PAIRS, 0)
+    driver.set_viewers([(2, NEAR)], 100)
+    driver.settle()
+    driver.engine.set_lost(frozenset(), frozenset({(NEAR, FAR)}))
+    driver.run_for(0.5)
+    driver.engine.set_topology(replace(driver.plan.topology))
+    driver.run_for(0.5)
+    driver.engine.set_lost(frozenset(), frozenset())
+    assert driver.settle().served_pairs == {*STREAMS, (2, NEAR)}
+
+
 @pytest.mark.parametrize("seed", range(4))
 def test_random_changes_and_faults_keep_the_admission_rules(seed):
     AdmissionSequence(seed).run_steps(8)

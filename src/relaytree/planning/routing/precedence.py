@@ -24,6 +24,7 @@ from relaytree.planning.routing.tree_editor import TreeEditor
 from relaytree.planning.routing.trials import (
     Pairs,
     UndoLog,
+    check_scarce,
     compute_free_kbps,
     estimate_required_kbps,
     find_flagged_pairs,
@@ -45,8 +46,6 @@ from relaytree.planning.tables.state import (
 
 # An edge has ended a stream this long after its fault.
 INTERRUPTION_TIMEOUT_S = 2.0
-# A fault's freed capacity is held only on resources that had room for fewer copies of the largest channel.
-_SCARCE_COPY_COUNT = 8
 
 
 @entry_kernel
@@ -67,10 +66,11 @@ class Precedence:
         self._all_channels = np.arange(len(network.state.channels))
         no_pairs = self._all_channels[:0], self._all_channels[:0]
         self._blocked_pairs: Pairs = no_pairs  # The edges reported these as unserved when this planner started.
+        self._is_new_leader = False  # It cannot tell which of those have an interrupted stream.
         # The admitted pairs that the last epoch did not serve, sorted by their keys, and when each becomes waiting.
         self._interrupted_pairs, self._timeouts_s = no_pairs, np.empty(0)
         # Until `_hold_end_s`, other channels' waiting pairs get only what was free before the fault.
-        self._hold_end_s = -math.inf
+        self._hold_end_s = self._edge_loss_end_s = -math.inf  # The latter is that of `_has_lost_edge`.
         self._spare_kbps = np.full(len(self._get_used_kbps()), np.inf)  # By resource; infinite unless it was scarce.
         self._taken_kbps = np.zeros(len(self._spare_kbps))  # Of that, by the pairs that the next epoch admits.
         self._has_lost_edge = np.zeros(demand.site_viewers.shape, np.bool_)  # By [channel, site], with a stream.
@@ -78,16 +78,18 @@ class Precedence:
     def copy_state(self, old: "Precedence", watched_pairs: Pairs) -> None:
         """Continue from the planner of the previous topology."""
         state, old_state = self._network.state, old._network.state
-        state.flags[watched_pairs] &= old_state.flags[watched_pairs] | ~np.uint8(WAITING)
+        state.flags[watched_pairs] &= ~np.uint8(WAITING)
+        state.flags[find_flagged_pairs(old._network, old._all_channels, WAITING)] |= WAITING
         (channel_count, site_count), node_count = old._has_lost_edge.shape, len(old_state.nodes)
         self._hold_end_s, self._has_lost_edge[:channel_count, :site_count] = old._hold_end_s, old._has_lost_edge
+        self._edge_loss_end_s = old._edge_loss_end_s
         hops = len(state.nodes) + state.hop_indexes[:site_count, :site_count]
         self._spare_kbps[hops] = old._spare_kbps[node_count + old_state.hop_indexes]
         self._spare_kbps[:node_count], self._spare_kbps[-1] = old._spare_kbps[:node_count], np.inf
 
     def restore_flags(self, refusals: Table, blocked_pairs: Pairs, is_new_leader: bool) -> None:
         """Record which pairs the edges lack. A new leader assumes that all others are admitted, unless refused."""
-        flags, self._blocked_pairs = self._network.state.flags, blocked_pairs
+        flags, self._blocked_pairs, self._is_new_leader = self._network.state.flags, blocked_pairs, is_new_leader
         if is_new_leader:
             flags &= ~np.uint8(WAITING)
             flags[refusals["channel"], refusals["edge"]] |= WAITING
@@ -100,18 +102,20 @@ class Precedence:
         """
         network, editor = self._network, self._editor
         with withhold_pairs(network, (refusals["channel"], refusals["edge"])):
-            pairs = find_flagged_pairs(network, channels, WAITING | WATCHED)
+            pairs = find_flagged_pairs(network, channels, WAITING)
             is_blocked = check_members(compute_pair_keys(*pairs), compute_pair_keys(*self._blocked_pairs))
-            is_blocked |= self._demand.is_off_air[pairs[0]]
+            is_blocked |= self._demand.is_off_air[pairs[0]] | (network.state.flags[pairs] & WATCHED == 0)
             with withhold_pairs(network, select_pairs(pairs, is_blocked)):
                 with withhold_pairs(network, select_pairs(pairs, ~is_blocked)):
                     if has_events:  # The refusals omit the edges of an event that have no branch.
                         editor.admit_saved_channels(channels, mask=REQUESTED & ~EXPECTED)
                     editor.admit_saved_channels(channels)
                 editor.admit_saved_channels(channels[np.isin(channels, pairs[0][~is_blocked])])
+                self._record_served_pairs(sort_distinct(pairs[0]))
             editor.admit_saved_channels(channels[np.isin(channels, pairs[0][is_blocked])])
             editor.complete_routes(channels)
-        self._record_served_pairs(sort_distinct(pairs[0]))
+        if self._is_new_leader:
+            self._record_served_pairs(sort_distinct(pairs[0]))
 
     def set_off_air_channels(self, is_off_air: NDArray[np.bool_]) -> bool:
         """Replace `Demand.is_off_air`, and return whether that may change a refusal."""
@@ -148,7 +152,8 @@ class Precedence:
         """Return when `expire_interruptions` may next free capacity for a waiting pair."""
         if not self._network.state.channels["unserved_count"].any():
             return None
-        return float(self._timeouts_s.min(initial=self._hold_end_s if self._hold_end_s > -math.inf else math.inf))
+        times_s = np.append(self._timeouts_s, [self._hold_end_s, self._edge_loss_end_s])
+        return float(times_s.min(initial=math.inf, where=np.isfinite(times_s)))
 
     def expire_interruptions(self) -> bool:
         """Make the pairs whose streams have ended waiting, and return whether held capacity has become free."""
@@ -157,20 +162,22 @@ class Precedence:
         self._interrupted_pairs = select_pairs(self._interrupted_pairs, ~is_expired)
         self._timeouts_s = self._timeouts_s[~is_expired]
         if has_ended := -math.inf < self._hold_end_s <= self._editor.now_s:
-            self._hold_end_s, self._has_lost_edge[:] = -math.inf, False
-        return has_ended
+            self._hold_end_s = -math.inf
+        if has_loss_ended := -math.inf < self._edge_loss_end_s <= self._editor.now_s:
+            self._edge_loss_end_s, self._has_lost_edge[:] = -math.inf, False
+        return has_ended or has_loss_ended or bool(is_expired.any() and self._hold_end_s > -math.inf)
 
     def start_hold(self, lost_edges: NDArray[np.intp]) -> None:
         """Precedes a repair. The capacity that it frees stays available to the interrupted streams, for a heal."""
         state, free_kbps = self._network.state, compute_free_kbps(self._network)
         if self._hold_end_s > -math.inf:
             free_kbps = np.minimum(free_kbps, self._spare_kbps)
-        is_scarce = free_kbps < _SCARCE_COPY_COUNT * state.channels["rate_kbps"].max(initial=0)
-        if is_scarce.any():
+        if (is_scarce := check_scarce(self._network, free_kbps)).any():
             self._hold_end_s = self._editor.now_s + INTERRUPTION_TIMEOUT_S
             self._spare_kbps = np.where(is_scarce, free_kbps.clip(0), np.inf)
             channels, columns = np.nonzero(state.flags[:, lost_edges] & (WATCHED | WAITING) == WATCHED)
             self._has_lost_edge[channels, state.nodes["site"][lost_edges[columns]]] = True
+            self._edge_loss_end_s = self._hold_end_s if len(channels) else self._edge_loss_end_s
 
     @contextmanager
     def hold_capacity(self) -> Iterator[None]:

@@ -13,8 +13,10 @@ from relaytree.planning.demand.demand import Demand
 from relaytree.planning.routing.congestion import FULL_COST_FACTOR, CongestionResolver
 from relaytree.planning.routing.lease_trimming import find_raising_moves, trim_leases
 from relaytree.planning.routing.tree_editor import Batch, TreeEditor
+from relaytree.planning.routing.trials import check_scarce, find_flagged_pairs, withhold_pairs
 from relaytree.planning.steiner.graph import NO_ARC, Tree
 from relaytree.planning.tables.network import Network
+from relaytree.planning.tables.state import WAITING
 
 # A channel whose sites have grown by this share and this number since its tree was solved gets a new tree.
 _SURGE_FRACTION, _MIN_SURGE_SITE_COUNT = 0.3, 2
@@ -55,6 +57,42 @@ class Router:
         channel_count = len(network.state.channels)
         self._solved_site_counts = np.zeros(channel_count, np.int64)
         self.is_surging = np.zeros(channel_count, np.bool_)
+        self._former_trees: dict[int, Tree] = {}  # By channel whose origin has changed since it was last served.
+
+    def save_scarce_trees(self, channels: NDArray[Any]) -> None:
+        """Precedes a change of origin. The channels on nearly full trunks will keep those, because they fit there."""
+        trunks = self._network.trunks
+        scarce_trunks = np.flatnonzero(check_scarce(self._network, trunks["capacity_kbps"] - trunks["used_kbps"]))
+        if len(scarce_trunks) and len(channels):
+            channels = np.intersect1d(channels, self._network.find_channels_on(scarce_trunks[:0], scarce_trunks))
+            self._former_trees |= dict(
+                zip(channels.tolist(), self._editor.describe_channels(channels).trees, strict=True)
+            )
+
+    def _restore_former_trees(self, channels: NDArray[Any]) -> None:
+        """Serve the admitted pairs along the saved site trees, which are connected to the new origins."""
+        if len(channels) == 0:
+            return
+        network, editor, channels = self._network, self._editor, self._demand.sort_by_value(channels)
+        with withhold_pairs(network, waiting_pairs := find_flagged_pairs(network, channels, WAITING)):
+            batch = editor.describe_channels(channels)
+            trees = np.array([self._former_trees.pop(channel) for channel in channels.tolist()])
+            editor.apply_trees(channels, self._connect_trees(batch, trees))
+            self._resolver.route_around_full_resources(channels)
+        editor.admit_channels(np.unique(waiting_pairs[0]))
+
+    def _connect_trees(self, batch: Batch, trees: Tree) -> Tree:
+        """Return `trees` without their unusable trunks, and with paths from the roots of `batch` to their subtrees."""
+        rows, sites = np.nonzero(trees != NO_ARC)
+        arcs = trees[rows, sites]
+        sources, has_edges = self._graph.sources[arcs], np.diff(self._network.state.site_offsets) > 0
+        is_kept = self._network.trunks["is_usable"][arcs] & has_edges[sources]
+        is_used = np.zeros_like(batch.is_terminal)
+        is_used[rows, sites] = is_used[rows[is_kept], sources[is_kept]] = True
+        trees[rows[~is_kept], sites[~is_kept]] = trees[np.arange(len(trees)), batch.roots] = NO_ARC
+        batch = batch._replace(is_terminal=is_used & (trees == NO_ARC))
+        paths = self._editor.solve_trees(self._graph.update_costs(), batch, 0)[0]
+        return np.where(paths != NO_ARC, paths, trees)
 
     def serve_channels(
         self, channels: NDArray[Any], is_damaged: bool = False, is_incremental: NDArray[np.bool_] | None = None
@@ -63,6 +101,8 @@ class Router:
 
         `is_incremental` says, by channel, that only its `TOGGLED` pairs have changed.
         """
+        if self._former_trees:
+            self._restore_former_trees(channels[np.isin(channels, list(self._former_trees))])
         editor, channels = self._editor, self._demand.sort_by_value(channels)
         if is_incremental is not None:
             # These need no description of their trees, which are the largest ones.

@@ -15,6 +15,7 @@ from relaytree.planning.tables.state import ADMITTED, REQUESTED, Records
 Pairs = tuple[NDArray[Any], NDArray[Any]]  # Channels and edges.
 
 _QUEUE_DELAY_MS = 20.0  # A new branch is assumed to require the rate for this short queue.
+_SCARCE_COPY_COUNT = 8
 
 
 class UndoLog:
@@ -66,6 +67,11 @@ def compute_free_kbps(network: Network) -> NDArray[np.float64]:
     """Return the free rate of each resource: of each node's egress, and then of each hop."""
     nodes, hops = network.state.nodes, network.state.hops
     return np.append(nodes["egress_kbps"] - nodes["used_kbps"], hops["capacity_kbps"] - hops["used_kbps"])
+
+
+def check_scarce(network: Network, free_kbps: NDArray[np.float64]) -> NDArray[np.bool_]:
+    """Return whether each of `free_kbps` holds only a few copies of the largest channel."""
+    return np.asarray(free_kbps < _SCARCE_COPY_COUNT * network.state.channels["rate_kbps"].max(initial=0))
 
 
 def find_resource_users(network: Network, is_selected: NDArray[np.bool_]) -> NDArray[np.intp]:
