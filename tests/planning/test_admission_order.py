@@ -230,8 +230,8 @@ def test_preemption_counts_the_viewers_that_it_would_end(viewer_counts):
     assert driver.get_refusal_reasons() == {(0, FAR): "capacity"}
 
 
-@pytest.mark.parametrize("cause", ["crash", "drain"])
-def test_change_of_origin_keeps_routes_that_fit_only_one_way(cause):
+@pytest.mark.parametrize("cause", ["crash", "drain", "heal"])
+def test_change_of_origin_or_heal_keeps_routes_that_fit_only_one_way(cause):
     """Channel 0 has the dearer path, which it would exchange for the cheaper one that only channel 1 can use."""
     sites = tuple(Site(f"site-{index}", 0.5, 0.01) for index in range(5))
     nodes = tuple(Node(f"node-{index}", index, "edge" if index >= NEAR else "origin", LARGE_MBPS) for index in range(5))
@@ -248,9 +248,13 @@ def test_change_of_origin_keeps_routes_that_fit_only_one_way(cause):
     assert len(request_pairs(driver, [(0, 4)], 100)) == 2
     if cause == "crash":
         driver.engine.set_lost(frozenset([ORIGIN]), frozenset())
-    else:
+    elif cause == "drain":
         driver.engine.set_directives(Directives(drained_nodes=frozenset([ORIGIN])))
-    results = driver.run_for(0.1)
+    else:
+        driver.engine.set_lost(frozenset([NEAR]), frozenset())
+        driver.run_for(1)
+        driver.engine.set_lost(frozenset(), frozenset())
+    results = driver.run_for(0, is_acknowledging=False)
     assert not (list_refused_pairs(results) or len(driver.engine.withheld_refusals))
     assert not any(assignment.is_blocked for assignment in driver.plan.origin_assignments.values())
 

@@ -32,6 +32,7 @@ from relaytree.planning.routing.trials import (
     select_pairs,
     withhold_pairs,
 )
+from relaytree.planning.steiner.graph import NO_ARC, Tree
 from relaytree.planning.tables.network import Network
 from relaytree.planning.tables.state import (
     ACTIVE,
@@ -73,6 +74,7 @@ class Precedence:
         self._hold_end_s = self._edge_loss_end_s = -math.inf  # The latter is that of `_has_lost_edge`.
         self._spare_kbps = np.full(len(self._get_used_kbps()), np.inf)  # By resource; infinite unless it was scarce.
         self._taken_kbps = np.zeros(len(self._spare_kbps))  # Of that, by the pairs that the next epoch admits.
+        self._former_trees: dict[int, Tree] = {}  # By channel: its site tree before the fault.
         self._has_lost_edge = np.zeros(demand.site_viewers.shape, np.bool_)  # By [channel, site], with a stream.
 
     def copy_state(self, old: "Precedence", watched_pairs: Pairs) -> None:
@@ -83,9 +85,16 @@ class Precedence:
         (channel_count, site_count), node_count = old._has_lost_edge.shape, len(old_state.nodes)
         self._hold_end_s, self._has_lost_edge[:channel_count, :site_count] = old._hold_end_s, old._has_lost_edge
         self._edge_loss_end_s = old._edge_loss_end_s
+        self._interrupted_pairs, self._timeouts_s = old._interrupted_pairs, old._timeouts_s
         hops = len(state.nodes) + state.hop_indexes[:site_count, :site_count]
         self._spare_kbps[hops] = old._spare_kbps[node_count + old_state.hop_indexes]
         self._spare_kbps[:node_count], self._spare_kbps[-1] = old._spare_kbps[:node_count], np.inf
+        old_trunks = old._network.trunks
+        arcs = np.append(state.hop_indexes[old_trunks["source_site"], old_trunks["target_site"]], NO_ARC)
+        arcs[arcs >= len(self._network.trunks)] = NO_ARC
+        padding = np.full(len(state.main_standbys) - site_count, NO_ARC)
+        for channel, tree in old._former_trees.items():
+            self._former_trees[channel] = np.append(arcs[tree], padding).astype(tree.dtype)
 
     def restore_flags(self, refusals: Table, blocked_pairs: Pairs, is_new_leader: bool) -> None:
         """Record which pairs the edges lack. A new leader assumes that all others are admitted, unless refused."""
@@ -116,6 +125,8 @@ class Precedence:
             editor.complete_routes(channels)
         if self._is_new_leader:
             self._record_served_pairs(sort_distinct(pairs[0]))
+            pairs = find_unserved_pairs(network, channels, EXPECTED)
+            network.state.flags[select_pairs(pairs, network.state.flags[pairs] & WATCHED == 0)] |= WAITING
 
     def set_off_air_channels(self, is_off_air: NDArray[np.bool_]) -> bool:
         """Replace `Demand.is_off_air`, and return whether that may change a refusal."""
@@ -162,7 +173,7 @@ class Precedence:
         self._interrupted_pairs = select_pairs(self._interrupted_pairs, ~is_expired)
         self._timeouts_s = self._timeouts_s[~is_expired]
         if has_ended := -math.inf < self._hold_end_s <= self._editor.now_s:
-            self._hold_end_s = -math.inf
+            self._hold_end_s, self._former_trees = -math.inf, {}
         if has_loss_ended := -math.inf < self._edge_loss_end_s <= self._editor.now_s:
             self._edge_loss_end_s, self._has_lost_edge[:] = -math.inf, False
         return has_ended or has_loss_ended or bool(is_expired.any() and self._hold_end_s > -math.inf)
@@ -173,6 +184,12 @@ class Precedence:
         if self._hold_end_s > -math.inf:
             free_kbps = np.minimum(free_kbps, self._spare_kbps)
         if (is_scarce := check_scarce(self._network, free_kbps)).any():
+            is_held = self._find_held_channels()
+            is_held[self._interrupted_pairs[0]] = True  # A new planner has not counted its unserved pairs yet.
+            indexes = np.flatnonzero(is_held).tolist()
+            trees = {index: self._former_trees[index] for index in indexes if index in self._former_trees}
+            self._router.former_trees |= trees  # This may be the heal.
+            self._former_trees = self._router.copy_scarce_trees(self._all_channels) | trees
             self._hold_end_s = self._editor.now_s + INTERRUPTION_TIMEOUT_S
             self._spare_kbps = np.where(is_scarce, free_kbps.clip(0), np.inf)
             channels, columns = np.nonzero(state.flags[:, lost_edges] & (WATCHED | WAITING) == WATCHED)

@@ -174,9 +174,10 @@ class Preemption:
         return victims.select_rows(network.state.flags[victims.pairs] & ACTIVE == 0)
 
     def _record_preemption(self, pairs: Pairs, lost: Victims) -> None:
-        flags = self._network.state.flags
-        if not self._demand.is_off_air[lost.channels].all():  # No later stage may return the capacity.
+        flags, is_off_air = self._network.state.flags, self._demand.is_off_air[lost.channels]
+        is_idle = is_off_air & (flags[lost.pairs] & WAITING != 0)
+        if not is_idle.all():  # No later stage may take the capacity that has cost streams.
             flags[select_pairs(pairs, flags[pairs] & ACTIVE != 0)] &= ~np.uint8(WAITING)
-        is_idle = self._demand.is_off_air[lost.channels] & (flags[lost.pairs] & WAITING != 0)
         self._preempted_keys.append(compute_pair_keys(lost.edges, lost.channels)[~is_idle])
-        flags[lost.pairs] |= WAITING
+        # An open stream without a publisher must end with `capacity`, so its pair waits only after the timeout.
+        flags[select_pairs(lost.pairs, ~is_off_air)] |= WAITING

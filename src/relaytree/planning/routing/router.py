@@ -16,7 +16,7 @@ from relaytree.planning.routing.tree_editor import Batch, TreeEditor
 from relaytree.planning.routing.trials import check_scarce, find_flagged_pairs, withhold_pairs
 from relaytree.planning.steiner.graph import NO_ARC, Tree
 from relaytree.planning.tables.network import Network
-from relaytree.planning.tables.state import WAITING
+from relaytree.planning.tables.state import UNUSABLE, WAITING
 
 # A channel whose sites have grown by this share and this number since its tree was solved gets a new tree.
 _SURGE_FRACTION, _MIN_SURGE_SITE_COUNT = 0.3, 2
@@ -57,40 +57,43 @@ class Router:
         channel_count = len(network.state.channels)
         self._solved_site_counts = np.zeros(channel_count, np.int64)
         self.is_surging = np.zeros(channel_count, np.bool_)
-        self._former_trees: dict[int, Tree] = {}  # By channel whose origin has changed since it was last served.
+        # By channel: a result of `copy_scarce_trees` that its next `serve_channels` follows, as far as that can.
+        self.former_trees: dict[int, Tree] = {}
 
-    def save_scarce_trees(self, channels: NDArray[Any]) -> None:
-        """Precedes a change of origin. The channels on nearly full trunks will keep those, because they fit there."""
+    def copy_scarce_trees(self, channels: NDArray[Any]) -> dict[int, Tree]:
+        """Return the site trees of those of `channels` that use a nearly full trunk. New trees may not fit together."""
         trunks = self._network.trunks
         scarce_trunks = np.flatnonzero(check_scarce(self._network, trunks["capacity_kbps"] - trunks["used_kbps"]))
-        if len(scarce_trunks) and len(channels):
-            channels = np.intersect1d(channels, self._network.find_channels_on(scarce_trunks[:0], scarce_trunks))
-            self._former_trees |= dict(
-                zip(channels.tolist(), self._editor.describe_channels(channels).trees, strict=True)
-            )
+        if not (len(scarce_trunks) and len(channels)):
+            return {}
+        channels = np.intersect1d(channels, self._network.find_channels_on(scarce_trunks[:0], scarce_trunks))
+        return dict(zip(channels.tolist(), self._editor.describe_channels(channels).trees, strict=True))
 
     def _restore_former_trees(self, channels: NDArray[Any]) -> None:
-        """Serve the admitted pairs along the saved site trees, which are connected to the new origins."""
+        """Serve the admitted pairs along `former_trees`, after a change of origin or a heal."""
         if len(channels) == 0:
             return
         network, editor, channels = self._network, self._editor, self._demand.sort_by_value(channels)
         with withhold_pairs(network, waiting_pairs := find_flagged_pairs(network, channels, WAITING)):
             batch = editor.describe_channels(channels)
-            trees = np.array([self._former_trees.pop(channel) for channel in channels.tolist()])
+            trees = np.array([self.former_trees.pop(channel) for channel in channels.tolist()])
             editor.apply_trees(channels, self._connect_trees(batch, trees))
             self._resolver.route_around_full_resources(channels)
         editor.admit_channels(np.unique(waiting_pairs[0]))
 
     def _connect_trees(self, batch: Batch, trees: Tree) -> Tree:
-        """Return `trees` without their unusable trunks, and with paths from the roots of `batch` to their subtrees."""
-        rows, sites = np.nonzero(trees != NO_ARC)
-        arcs = trees[rows, sites]
-        sources, has_edges = self._graph.sources[arcs], np.diff(self._network.state.site_offsets) > 0
-        is_kept = self._network.trunks["is_usable"][arcs] & has_edges[sources]
+        """Return the trees of `batch`, extended by paths to the usable subtrees of `trees`, and by those."""
+        nodes, (rows, sites) = self._network.state.nodes, np.nonzero(trees != NO_ARC)
+        arcs, has_edges = (
+            trees[rows, sites],
+            self._network.sum_by_site(nodes["is_edge"] & (nodes["rank"] < UNUSABLE)) > 0,
+        )
+        sources = self._graph.sources[arcs]
+        is_kept = self._network.trunks["is_usable"][arcs] & has_edges[sources] & has_edges[sites]
         is_used = np.zeros_like(batch.is_terminal)
         is_used[rows, sites] = is_used[rows[is_kept], sources[is_kept]] = True
         trees[rows[~is_kept], sites[~is_kept]] = trees[np.arange(len(trees)), batch.roots] = NO_ARC
-        batch = batch._replace(is_terminal=is_used & (trees == NO_ARC))
+        batch = batch._replace(is_terminal=(is_used & has_edges & (trees == NO_ARC)) | (batch.trees != NO_ARC))
         paths = self._editor.solve_trees(self._graph.update_costs(), batch, 0)[0]
         return np.where(paths != NO_ARC, paths, trees)
 
@@ -101,8 +104,8 @@ class Router:
 
         `is_incremental` says, by channel, that only its `TOGGLED` pairs have changed.
         """
-        if self._former_trees:
-            self._restore_former_trees(channels[np.isin(channels, list(self._former_trees))])
+        if self.former_trees:
+            self._restore_former_trees(channels[np.isin(channels, list(self.former_trees))])
         editor, channels = self._editor, self._demand.sort_by_value(channels)
         if is_incremental is not None:
             # These need no description of their trees, which are the largest ones.
