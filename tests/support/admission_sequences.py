@@ -96,13 +96,14 @@ class AdmissionSequence:
         pairs = self.viewer_counts.keys() - resources.keys() - self.unplanned_pairs
         self.served_pairs = {pair for pair in pairs if pair[1] not in plan.lost_nodes}
         new_streams = {pair for pair in self.served_pairs - self.streams.keys() if pair[0] in self.live_channels}
+        self.recent_streams |= new_streams
         has_loss = bool(plan.lost_nodes or plan.lost_trunks)  # A repair may preempt too.
         priorities = [channel.priority for channel in plan.topology.channels]
         for pair, time_s in list(self.streams.items()):
             self.streams[pair] = None if pair in self.served_pairs else time_s or now_s
             if resources.get(pair, 0) >= Resource.PREEMPTED_TRUNK:
                 resumed = {each for each in self.streams if self.was_interrupted.get(each) or has_loss}
-                winners = [each for each in new_streams | resumed if priorities[each[0]] > priorities[pair[0]]]
+                winners = [each for each in self.recent_streams | resumed if priorities[each[0]] > priorities[pair[0]]]
                 assert winners, f"{pair} is preempted in epoch {plan.epoch}, and no higher priority has a new stream"
                 del self.streams[pair]
             elif self.streams[pair] is not None and now_s > self.streams[pair] + STALL_TIMEOUT_S:
@@ -111,7 +112,6 @@ class AdmissionSequence:
                 del self.streams[pair]
         self.streams |= dict.fromkeys(new_streams)
         self.was_interrupted = {pair: time_s is not None for pair, time_s in self.streams.items()}
-        self.recent_streams |= new_streams
 
     def check_idle_pairs(self):
         """No trunk that refuses a live pair carries a channel only for viewers that wait for its publisher."""

@@ -184,10 +184,7 @@ class Precedence:
         if self._hold_end_s > -math.inf:
             free_kbps = np.minimum(free_kbps, self._spare_kbps)
         if (is_scarce := check_scarce(self._network, free_kbps)).any():
-            is_held = self._find_held_channels()
-            is_held[self._interrupted_pairs[0]] = True  # A new planner has not counted its unserved pairs yet.
-            indexes = np.flatnonzero(is_held).tolist()
-            trees = {index: self._former_trees[index] for index in indexes if index in self._former_trees}
+            trees = self.get_former_trees(self._all_channels)
             self._router.former_trees |= trees  # This may be the heal.
             self._former_trees = self._router.copy_scarce_trees(self._all_channels) | trees
             self._hold_end_s = self._editor.now_s + INTERRUPTION_TIMEOUT_S
@@ -195,6 +192,13 @@ class Precedence:
             channels, columns = np.nonzero(state.flags[:, lost_edges] & (WATCHED | WAITING) == WATCHED)
             self._has_lost_edge[channels, state.nodes["site"][lost_edges[columns]]] = True
             self._edge_loss_end_s = self._hold_end_s if len(channels) else self._edge_loss_end_s
+
+    def get_former_trees(self, channels: NDArray[Any]) -> dict[int, Tree]:
+        """Return the site trees that those of `channels` with an interrupted stream had on nearly full trunks."""
+        is_held = self._find_held_channels()
+        is_held[self._interrupted_pairs[0]] = True  # A new planner has not counted its unserved pairs yet.
+        indexes = channels[is_held[channels]].tolist()
+        return {index: self._former_trees[index] for index in indexes if index in self._former_trees}
 
     @contextmanager
     def hold_capacity(self) -> Iterator[None]:

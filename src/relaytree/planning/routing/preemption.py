@@ -162,7 +162,10 @@ class Preemption:
             with withhold_pairs(network, victims.pairs):
                 editor.admit_saved_channels(victim_channels)
                 free_kbps = compute_free_kbps(network)
-                self._router.serve_channels(channels)
+                is_waiting = network.state.flags[pairs] & WAITING != 0
+                with withhold_pairs(network, select_pairs(pairs, is_waiting)):
+                    self._router.serve_channels(np.unique(pairs[0][~is_waiting]))
+                self._router.serve_channels(np.unique(pairs[0][is_waiting]))
             is_taken = (compute_free_kbps(network) < free_kbps)[victims.resources]
             ranks = np.full(len(self._priorities), -1)
             np.maximum.at(ranks, victims.channels[is_taken], victims.ranks[is_taken])
@@ -176,7 +179,7 @@ class Preemption:
     def _record_preemption(self, pairs: Pairs, lost: Victims) -> None:
         flags, is_off_air = self._network.state.flags, self._demand.is_off_air[lost.channels]
         is_idle = is_off_air & (flags[lost.pairs] & WAITING != 0)
-        if not is_idle.all():  # No later stage may take the capacity that has cost streams.
+        if not (flags[lost.pairs] & WAITING).all():  # No later stage may take the capacity that has cost streams.
             flags[select_pairs(pairs, flags[pairs] & ACTIVE != 0)] &= ~np.uint8(WAITING)
         self._preempted_keys.append(compute_pair_keys(lost.edges, lost.channels)[~is_idle])
         # An open stream without a publisher must end with `capacity`, so its pair waits only after the timeout.
