@@ -266,6 +266,19 @@ def test_rolling_restart_of_both_origins_gives_no_gap(tmp_path):
     assert_seamless(simulate_change(tmp_path, restart_both_origins), (*ORIGINS, "main"))
 
 
+async def terminate_origin_early_in_a_gop(broadcast):
+    await asyncio.sleep(24)
+    await broadcast.terminate_origin()
+    await broadcast.wait_for_origin("backup")
+    await wait_until(lambda: not broadcast.cluster.is_process_running("main"), 2)
+
+
+def test_stopping_origin_waits_for_a_keyframe_that_is_over_20_s_away(tmp_path):
+    """TC2."""
+    keyframe_indexes = range(0, 10_000, 26 * round(CHANNEL.fps))
+    assert_seamless(simulate_change(tmp_path, terminate_origin_early_in_a_gop, keyframe_indexes=keyframe_indexes))
+
+
 async def join_around_the_switchover(broadcast):
     await broadcast.drain_origin()
     await broadcast.wait_for_first_epoch()

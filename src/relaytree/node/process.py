@@ -28,7 +28,7 @@ from relaytree.runtime.tasks import has_interrupted_core
 # the collector would traverse the whole replay buffer every few seconds and find nothing.
 GC_THRESHOLD = 10_000
 DRAIN_POLL_INTERVAL_S = 0.05
-# A stopping node exits after this long without progress. It spans an election and the restart of a planner.
+# A stopping edge exits after this long without progress. It spans an election and the restart of a planner.
 DRAIN_STALL_TIMEOUT_S = 20.0
 
 _logger = structlog.get_logger()
@@ -82,23 +82,29 @@ async def serve_node(options: ProcessOptions, event_log: EventLog) -> None:
         _logger.info("node_started", listen_address=options.listen_address, http_address=options.http_address)
         await signal_received.wait()
         signal_received.clear()
-        count_remaining: Callable[[], int] = node.count_supplied_children
-        if process_config.role == "origin":
+        if process_config.role == "origin":  # Its count has a timeout of its own.
             count_remaining = partial(node.switchovers.count_unfinished_channels, node.state.clock())
-        await _drain_node(node, count_remaining, signal_received)
+            await _drain_node(node, count_remaining, signal_received, math.inf)
+        else:
+            await _drain_node(node, node.count_supplied_children, signal_received)
         for task in control_tasks:
             task.cancel()
 
 
-async def _drain_node(node: NetworkNode, count_remaining: Callable[[], int], signal_received: asyncio.Event) -> None:
+async def _drain_node(
+    node: NetworkNode,
+    count_remaining: Callable[[], int],
+    signal_received: asyncio.Event,
+    timeout_s: float = DRAIN_STALL_TIMEOUT_S,
+) -> None:
     node.start_draining()
     _logger.info("node_draining", child_subscription_count=node.count_child_subscriptions())
     loop, min_count, deadline_s = asyncio.get_running_loop(), math.inf, math.inf
     while (remaining_count := count_remaining()) and not signal_received.is_set():
         if remaining_count < min_count:  # A child that leaves and returns is no progress.
-            min_count, deadline_s = remaining_count, loop.time() + DRAIN_STALL_TIMEOUT_S
+            min_count, deadline_s = remaining_count, loop.time() + timeout_s
         elif loop.time() >= deadline_s:
-            _logger.warning("node_drain_timed_out", remaining_count=remaining_count, timeout_s=DRAIN_STALL_TIMEOUT_S)
+            _logger.warning("node_drain_timed_out", remaining_count=remaining_count, timeout_s=timeout_s)
             break
         await asyncio.sleep(DRAIN_POLL_INTERVAL_S)
     _logger.info("node_stopping", child_subscription_count=node.count_child_subscriptions())

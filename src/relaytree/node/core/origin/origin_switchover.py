@@ -31,6 +31,8 @@ URGENT_TIMEOUT_S = RECOVERY_BOUND_S / 4
 STANDBY_PUBLISHER_TIMEOUT_S = 1.5 * RECOVERY_BOUND_S
 # A stopping origin exits after this long without a switchover, as when no planner leads.
 STOP_TIMEOUT_S = 5 * RECOVERY_BOUND_S
+# For this long, a prepared switchover counts as progress while its successor answers. It waits for a keyframe.
+MAX_KEYFRAME_INTERVAL_S = 60.0
 
 
 def has_former_tree_ended(node: NodeState, channel: Channel, now_s: float) -> bool:
@@ -100,7 +102,12 @@ class OriginSwitchovers:
     def count_unfinished_channels(self, signal_time_s: float) -> int:
         """Return for how many channels an origin waits that has been stopping since `signal_time_s`."""
         plan, now_s = self._node.plan, self._node.clock()
-        if now_s >= max(signal_time_s, self._stop_time_s) + STOP_TIMEOUT_S:
+        progress_times_s = [
+            min(self._request_times_s.get(successor, -math.inf), progress.update_time_s + MAX_KEYFRAME_INTERVAL_S)
+            for index, progress in self._running.items()
+            if progress.switchover.is_ready and (successor := plan.get_planned_assignment(index).node) != plan.index
+        ]
+        if now_s >= max(signal_time_s, self._stop_time_s, *progress_times_s) + STOP_TIMEOUT_S:
             return 0
         has_just_stopped = now_s < self._stop_time_s + PARENT_TIMEOUT_S  # The final sequence number may be in flight.
 
