@@ -1,4 +1,4 @@
-# IG2: an encoder without video displaces a healthy one (also IG3, IG12)
+# IG2: an encoder without video displaces a healthy one (also IG3, IG12, TL6)
 
 Found by an independent tester (a model).
 

@@ -111,6 +111,7 @@ class ChannelInput:
         self._unmetered_bytes = 0  # Of the latest stamps.
         self._selected: Publisher | None = None
         self._continuous_publisher: Publisher | None = None  # The same, if it has not paused recently.
+        self._latest_publisher: Publisher | None = None  # Of the latest published frame.
         self._descriptor = data_plane.plan.get_descriptor(channel)
         self._declared_interval_s = 1 / data_plane.plan.directory.channels[channel].fps
         self._release_time_s = math.inf
@@ -266,6 +267,10 @@ class ChannelInput:
             self._continuous_publisher = publisher if is_continuous else None
 
     def _publish_frame(self, publisher: Publisher, frame: Frame, preceding_bytes: int, now_s: float) -> Refusal | None:
+        if publisher is not self._latest_publisher:
+            if self._latest_publisher is not None:  # Even if it is silent meanwhile, it must return at a keyframe.
+                self._latest_publisher.is_standing_by = True
+            self._latest_publisher = publisher
         source = publisher.source
         payload, flags, source.arrival_time_s, time_us, timestamp_s = frame
         if timestamp_s is None:
@@ -338,5 +343,7 @@ class ChannelInput:
             return True
         if publisher.role == "main" and not publisher.frame_count:
             return True
+        if publisher is self._latest_publisher and not publisher.is_standing_by:
+            return True  # It continues without a loss, while `selected` still waits for a keyframe.
         # After a pause of this process both publishers seem silent, so `publisher` must have sent during the silence.
         return now_s >= max(selected.frame_time_s, publisher.flow_start_s) + self._get_silence_timeout_s(selected)
