@@ -11,6 +11,7 @@ at that time, so a later entry can replace its mechanism or its figures. The [ma
 - [Tight networks](congestion.md)
 - [A first plan on a tight backbone](tight-backbones.md)
 - [Priority in the planner](priority-in-the-planner.md)
+- [Admitted pairs come first](admission-order.md)
 - [Lowering the bill of real video](bill-levers.md)
 - [The bill of a running cluster](bill-drift.md)
 - [Minimum descriptors](minimum-descriptors.md)

@@ -12,7 +12,7 @@ from relaytree.model.reports import NodeReport
 from relaytree.model.topology import Node, Site, Topology
 from relaytree.planning.engine import PlanningEngine
 from tests.support.admission_sequences import AdmissionSequence
-from tests.support.planning import LARGE_MBPS, EngineDriver, create_channel, create_trunk
+from tests.support.planning import LARGE_MBPS, EngineDriver, create_channel, create_topology, create_trunk
 
 ORIGIN, BACKUP, NEAR, FAR = range(4)  # Each node has the site of the same index.
 ONE_CHANNEL_MBPS, TWO_CHANNELS_MBPS = 1.5, 2.5
@@ -276,3 +276,14 @@ def test_apply_during_a_cut_gives_an_idle_event_nothing():
 @pytest.mark.parametrize("seed", range(4))
 def test_random_changes_and_faults_keep_the_admission_rules(seed):
     AdmissionSequence(seed).run_steps(8)
+
+
+@pytest.mark.xfail(reason="U19", strict=True, raises=AssertionError)
+def test_request_leaves_the_failure_spare_of_admitted_pairs():
+    channels = [create_channel(index) for index in range(3)]
+    driver = EngineDriver(create_topology([4], [create_trunk(0, 1, capacity_mbps=3.6)], channels))
+    streams = {(0, edge) for edge in range(1, 5)}
+    driver.set_viewers(streams, 1)
+    assert not driver.settle().find_unprotected_pairs()
+    driver.set_viewers([(1, 2), (2, 2)], 1, is_blocked=True)
+    assert not streams & driver.settle().find_unprotected_pairs()
