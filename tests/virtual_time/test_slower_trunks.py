@@ -63,7 +63,10 @@ def test_plan_ends_no_timely_stream_for_the_delay_of_the_reverse_direction(tmp_p
 
 
 def test_trunk_that_was_too_slow_serves_again_soon_after_its_heal(tmp_path):
-    streams = simulate_steps(tmp_path, LONG_CHAIN, 2, [(0, [(1, 2)], 420), (12, [(1, 2)], 80)], 20)
+    """Channel 1 stays in time, so that the plan learns the delay, and refuses channel 0."""
+    topology = create_topology([1, 1], LONG_CHAIN, [create_channel(0, delay_bound_ms=250), create_channel(1)])
+    script = partial(change_delays, [(0, [(1, 2)], 270), (12, [(1, 2)], 80)], True, 0.0, 2)
+    streams = simulate_viewers(tmp_path, topology, [(1, 1, 2, 1), (12, 0, 2, 1)], CHANGE_TIME_S + 20, script)[0, 2]
     first_frame_time_s = convert_to_scenario_time_s(streams[-1], streams[-1].first_frame_time_s)
     assert 0 < first_frame_time_s - (CHANGE_TIME_S + 12) < RECOVERY_BOUND_S
 
