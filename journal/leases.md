@@ -13,6 +13,9 @@ The first limit used the last sized spare, which is 0 on a trunk that the crowd 
 
 A bill is the reservations plus the unused rest of each lease. Pricing each link by its share of the lease was the alternative, but a lease without a link has no row then.
 
+Temporary rate first counted as promised, and [one stall bought a size for a year](bugs/OF1-stall-raises-lease.md). Those classes now stop at the lease.
+The [state of a lease](bugs/AD2-apply-changes-leases.md) is all in the plan, and its times [move with the clock](bugs/CP12-term-follows-wrong-clock.md).
+
 ## Choosing the trunks
 
 First plans of seed 1, whole bill over the lease bound:

@@ -8,6 +8,7 @@ from msgspec.structs import replace
 
 from relaytree.model.plan_delta import apply_delta, compute_delta, compute_snapshot, decode_delta, encode_delta
 from relaytree.model.reports import NodeReport
+from relaytree.model.sizing import Descriptor
 from relaytree.planning.bill import compute_plan_bill, list_leases
 from relaytree.planning.capacity.leases import HOLD_DURATION_S
 from relaytree.planning.settings import PlannerSettings
@@ -229,3 +230,13 @@ def test_lease_of_a_release_that_saved_only_the_table_keeps_its_rate_and_term(co
     successor.settle(SETTLING_DURATION_S)
     assert list_leased_rates_mbps(successor.results) == [lease.leased_mbps]
     assert get_lease(successor.plan).term_end_time_s == lease.term_end_time_s
+
+
+@pytest.mark.xfail(reason="OF6", strict=True, raises=AssertionError)
+def test_guess_for_a_new_stream_raises_no_lease():
+    driver = EngineDriver(create_leased_topology(lease_sizes_mbps=(1000,), committed_mbps=10), FEW_PAIRS, SETTINGS)
+    driver.settle()
+    minimum = driver.plan.get_descriptor(0)
+    driver.engine.set_descriptors({0: Descriptor(minimum.mean_kbps, 8000.0, 1000.0)}, {0: minimum})
+    driver.run_for(3)
+    assert list_leased_rates_mbps(driver.results) == [10]
