@@ -441,3 +441,33 @@ async def test_repeated_redirect_to_an_unreachable_edge_is_avoided_until_a_strea
 
     async with follow_scripted_edges(handle_request) as records:
         assert [(await anext(records)).sequence for _ in range(2)] == [2, 4]
+
+
+@pytest.mark.parametrize("has_frame_before_gap", [False, True])
+@pytest.mark.parametrize("next_edge", ["has_frames", "has_gap", "is_silent"])
+async def test_gap_after_a_pause_is_yielded_only_if_the_next_edge_lacks_its_frames(has_frame_before_gap, next_edge):
+    """TL9. The next edge answers only once the paused one, which is its parent, has resumed."""
+    move_requested, gap_sent = asyncio.Event(), asyncio.Event()
+    gap = encode_record(RecordKind.GAP, msgspec.json.encode(GapPayload(4, "upstream_failure")), sequence=3)
+
+    async def send_paused_stream(request):
+        response = await start_stream(request, encode_frames(1) + encode_frames(2) * (not has_frame_before_gap))
+        await move_requested.wait()
+        if has_frame_before_gap:
+            await response.write(encode_frames(2))
+            await asyncio.sleep(0.02)
+        await response.write(gap + encode_frames(5))
+        gap_sent.set()
+        await asyncio.Future()
+
+    async def send_next_stream(request):
+        move_requested.set()
+        await (asyncio.Future() if next_edge == "is_silent" else gap_sent.wait())
+        await asyncio.sleep(0.05)
+        frames = encode_frames(*range(int(request.query["after"]) + 1, 6))
+        await start_stream(request, frames if next_edge == "has_frames" else gap + encode_frames(5))
+        await asyncio.Future()
+
+    expected = [1, 2, 3, 4, 5] if next_edge == "has_frames" else [1, 2, 3, 5]
+    async with follow_scripted_edges(send_paused_stream, send_next_stream) as records:
+        assert [(await anext(records)).sequence for _ in expected] == expected

@@ -10,6 +10,7 @@ async with Client(view_token) as client:
 
 import asyncio
 import itertools
+import math
 import socket
 import ssl
 import time
@@ -44,6 +45,8 @@ DEFAULT_SILENCE_TIMEOUT_S = 2.5
 # After this share of the timeout, `follow_channel` also asks the next edge, so that it is live again within 2 s.
 _FAILOVER_SILENCE_SHARE = 0.4
 _FAILOVER_CHECK_INTERVAL_S = 0.05
+# A gap within the first duration after a silence waits up to the second for another edge, which may have its frames.
+_GAP_AFTER_SILENCE_S, _GAP_RECOVERY_TIMEOUT_S = 0.5, 1.0
 # A request without any response for this share of the failover delay is hedged by one to the next edge.
 _HEDGE_DELAY_SHARE = 0.75
 _MAX_HEDGE_COUNT = 3  # Per resume or move, which bounds the load that slow edges cause.
@@ -418,6 +421,7 @@ class _ChannelFollower:
         self._redirect_target_url: str | None = None  # Of the latest request.
         self._failed_url: str | None = None  # Of the stream that has just ended or is silent.
         self._move_task: asyncio.Task[Subscription] | None = None  # Opens the next stream beside the present one.
+        self._silence_end_time_s = -math.inf  # Of the present stream.
         self._move_gap_end = -1  # That stream lacks the frames up to this one, because the consumer is behind.
         self._move_buffer: _PrefetchBuffer | None = None  # Of that stream.
         self._unreachable_target_urls: set[str] = set()  # Of the redirects since the latest stream began.
@@ -428,6 +432,7 @@ class _ChannelFollower:
         try:
             while True:
                 subscription = await self._finish_move() or await self._retry_requests()
+                self._silence_end_time_s = -math.inf
                 has_progressed, self._failed_url, lateness = False, None, LatePayload(False, 0)
                 with closing(subscription), suppress(*_NETWORK_ERRORS):
                     while records := await self._read_records(subscription):
@@ -467,6 +472,10 @@ class _ChannelFollower:
                 if not timeout.expired():
                     raise
             else:
+                if is_suspected:
+                    self._silence_end_time_s = time.monotonic()
+                if await self._recover_gap(subscription, records):
+                    return []
                 if is_suspected and records and records[-1].kind != RecordKind.END:
                     self._failed_url = None
                     await self._cancel_move()
@@ -477,6 +486,22 @@ class _ChannelFollower:
                 if self._check_move(should_start=self._move_task is None):
                     return []
                 timeout_s = _RETRY_INTERVAL_S if self._move_task is None else _FAILOVER_CHECK_INTERVAL_S
+
+    async def _recover_gap(self, subscription: Subscription, records: list[Record]) -> bool:
+        """Return whether `records` has a gap that follows a silence, and the next stream is open without one."""
+        is_after_silence = time.monotonic() < self._silence_end_time_s + _GAP_AFTER_SILENCE_S
+        if not is_after_silence or self._after is None or all(record.kind != RecordKind.GAP for record in records):
+            return False
+        if self._move_task is None:
+            self._record_failure(subscription)
+        self._check_move(should_start=True)
+        assert self._move_task is not None
+        await asyncio.wait([self._move_task], timeout=_GAP_RECOVERY_TIMEOUT_S)
+        if self._check_move(should_start=False) and self._move_gap_end <= self._after:
+            return True
+        self._failed_url = None
+        await self._cancel_move()
+        return False
 
     def _accept_record(self, record: Record) -> Record | None:
         """Return the part of a frame or gap that no earlier record has covered. The two streams of a move overlap."""
