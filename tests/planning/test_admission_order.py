@@ -287,3 +287,12 @@ def test_request_leaves_the_failure_spare_of_admitted_pairs():
     assert not driver.settle().find_unprotected_pairs()
     driver.set_viewers([(1, 2), (2, 2)], 1, is_blocked=True)
     assert not streams & driver.settle().find_unprotected_pairs()
+
+
+def test_stalled_rendition_does_not_follow_its_program_to_a_full_trunk():
+    rendition = {"backup_origin": BACKUP, "program": "sport"}
+    driver = create_driver({(ORIGIN, NEAR): LARGE_MBPS, (BACKUP, NEAR): ONE_CHANNEL_MBPS}, rendition, rendition)
+    request_pairs(driver, [(0, NEAR), (1, NEAR)])
+    for _ in range(3):
+        report_publishers(driver, ORIGIN, [], stalled_channels=(0, 1))
+        assert not list_refused_pairs(driver.run_for(1))

@@ -419,9 +419,13 @@ class OriginFailover:
 
     def _is_optional_failover(self, inputs: OriginInputs, index: int, assignment: OriginAssignment) -> bool:
         """Return whether `assignment` leaves an origin that still runs, and so keeps the channel's streams open."""
-        current = self._get_assignment(inputs, index)
-        is_failover = assignment.node != current.node and assignment.is_failover
-        return is_failover and not self._get_state(inputs, index, current.node, {}).is_lost
+        current, channel = self._get_assignment(inputs, index), inputs.planner.network.topology.channels[index]
+        if assignment.node == current.node or (active := self._get_state(inputs, index, current.node, {})).is_lost:
+            return False
+        # A silent rendition follows its program by a switchover, which has no trial of its own.
+        is_following = active.is_limited and active.has_publisher is False and current.switchover is None
+        is_staying_allowed = not active.is_drained and current.node in (channel.origin, channel.backup_origin)
+        return assignment.is_failover or (is_following and is_staying_allowed)
 
     def _find_successors(self, inputs: OriginInputs, indexes: Iterable[int], **fields: bool) -> dict[int, int]:
         """Return the successor of each of the channels `indexes` that has one with a publisher."""

@@ -81,7 +81,7 @@ class Precedence:
         """Continue from the planner of the previous topology."""
         state, old_state = self._network.state, old._network.state
         state.flags[watched_pairs] &= ~np.uint8(WAITING)
-        state.flags[find_flagged_pairs(old._network, old._all_channels, WAITING)] |= WAITING
+        state.flags[old._find_waiting_pairs()] |= WAITING
         (channel_count, site_count), node_count = old._has_lost_edge.shape, len(old_state.nodes)
         self._hold_end_s, self._has_lost_edge[:channel_count, :site_count] = old._hold_end_s, old._has_lost_edge
         self._edge_loss_end_s = old._edge_loss_end_s
@@ -111,7 +111,7 @@ class Precedence:
         """
         network, editor = self._network, self._editor
         with withhold_pairs(network, (refusals["channel"], refusals["edge"])):
-            pairs = find_flagged_pairs(network, channels, WAITING)
+            pairs = self._find_waiting_pairs()
             is_blocked = check_members(compute_pair_keys(*pairs), compute_pair_keys(*self._blocked_pairs))
             is_blocked |= self._demand.is_off_air[pairs[0]] | (network.state.flags[pairs] & WATCHED == 0)
             with withhold_pairs(network, select_pairs(pairs, is_blocked)):
@@ -271,6 +271,10 @@ class Precedence:
             is_held |= self._has_lost_edge.any(axis=1)
             is_held[self._find_admitted_unserved_pairs(self._all_channels, WATCHED)[0]] = True
         return is_held
+
+    def _find_waiting_pairs(self) -> Pairs:
+        has_waiting_pair = self._network.state.flags.max(axis=1) >= WAITING  # It is the highest bit.
+        return find_flagged_pairs(self._network, np.flatnonzero(has_waiting_pair), WAITING)
 
     def _find_admitted_unserved_pairs(self, channels: NDArray[Any], mask: int = REQUESTED) -> Pairs:
         pairs = find_unserved_pairs(self._network, channels, mask)

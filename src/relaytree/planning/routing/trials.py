@@ -42,9 +42,8 @@ def select_pairs(pairs: Pairs, is_selected: NDArray[np.bool_]) -> Pairs:
 
 def find_flagged_pairs(network: Network, channels: NDArray[Any], mask: int) -> Pairs:
     """Return the requested pairs of `channels` that have every flag in `mask`."""
-    flags = network.state.flags[channels]
-    rows, edges = np.nonzero((flags & mask == mask) & (flags & REQUESTED != 0))
-    return channels[rows], edges
+    rows, edges = np.nonzero(network.state.flags[channels] & mask == mask)
+    return select_pairs((channels[rows], edges), network.state.flags[channels[rows], edges] & REQUESTED != 0)
 
 
 @contextmanager
