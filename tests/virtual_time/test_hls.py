@@ -542,3 +542,23 @@ def test_real_time_player_skips_no_segment_at_a_switchover(tmp_path, clip_path):
     indexes, all_indexes = simulate(tmp_path, 35, read_like_ffmpeg, clip_path)
     assert indexes == [index for index in all_indexes if indexes[0] <= index <= indexes[-1]]
     assert len(indexes) >= 10 and indexes[-1] > indexes[0] + 20
+
+
+async def return_to_second_edge(session, clip_path):
+    session.publish(clip_path)
+    await asyncio.sleep(WARM_UP_S)
+    first_url, second_url = await session.open_session("edge-1")
+    fault = await session.injector.apply_fault("pause", "node:edge-1")
+    statuses = [(await fetch(session.http, second_url))[0]]
+    await asyncio.sleep(2)
+    statuses.append((await fetch(session.http, second_url))[0])
+    await asyncio.sleep(3)
+    await session.injector.undo_fault(fault)
+    session.follow(first_url, is_low_latency=False)
+    await asyncio.sleep(26)
+    await session.injector.apply_fault("kill", "node:edge-1")
+    return [*statuses, (await fetch(session.http, second_url))[0]]
+
+
+def test_session_fails_over_to_its_second_edge_twice(tmp_path, clip_path):
+    assert simulate(tmp_path, 8, return_to_second_edge, clip_path) == [200] * 3

@@ -95,6 +95,7 @@ class SegmentNumbering:
         self._program = Program()
         self._timeline: _Timeline | None = None
         self._publisher: object = None
+        self._position_time_us = 0  # The arrival of the picture at `_position_s`.
         self._segment_index = self._part_index = self._target_duration_s = self._part_target_us = 0
         self._timestamp_s = self._step_s = self._max_step_s = 0.0
         self._position_s = self._segment_position_s = self._part_position_s = self._keyframe_position_s = 0.0
@@ -124,6 +125,7 @@ class SegmentNumbering:
         is_continuous = publisher is self._publisher and step_s <= self._max_step_s
         if is_continuous:
             self._position_s += step_s
+            self._position_time_us = time_us
             if self._position_s + step_s < self._due_position_s and not is_keyframe:
                 self.audio.add_payload(payload)
                 return b""
@@ -181,7 +183,7 @@ class SegmentNumbering:
                 timeline = _Timeline(timeline.discontinuity_index + 1, timeline.epoch, start_time_us, self._timestamp_s)
             timeline.boundaries.append(_Boundary(index, 0.0, is_keyframe))
             program.timeline, self._position_s = timeline, 0.0
-        self._timeline, self._keyframe_position_s = timeline, self._position_s
+        self._timeline, self._keyframe_position_s, self._position_time_us = timeline, self._position_s, time_us
         return timeline is not previous
 
     def _should_follow_program(self, time_us: int) -> bool:
@@ -194,7 +196,8 @@ class SegmentNumbering:
         is_near = abs(position_s - timeline.boundaries[-1].position_s) < _MAX_RENDITION_SKEW_S
         is_shared = any(rendition.channel != self._channel for rendition in self._program.list_renditions(time_us))
         if timeline is self._timeline:  # Its encoder has reconnected, and the other renditions have continued.
-            return is_near and is_shared and position_s > self._position_s
+            max_step_s = (time_us - self._position_time_us) / 1e6 + _MIN_JUMP_S  # A longer one is a jump.
+            return is_near and is_shared and 0 < position_s - self._position_s <= max_step_s
         return is_near and is_shared
 
     def _find_next_boundary(self) -> _Boundary | None:

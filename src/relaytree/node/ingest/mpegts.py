@@ -242,7 +242,7 @@ class TransportStreamSegmenter:
             tables = self._take_tables(stream)
             self._emit_segment()
             self._replace_packets(tables)
-        elif self._is_picture_start:  # Audio or tables need no frame of their own.
+        elif self._is_picture_start or self._holds_continuation():  # Audio or tables need no frame of their own.
             self._emit_segment()
         previous_time_s = self._decoding_time_s
         self._decoding_time_s = None if decoding_time == NO_TIME else decoding_time / TICKS_PER_S
@@ -255,6 +255,12 @@ class TransportStreamSegmenter:
         if is_keyframe:
             self._keyframe_time_s = now_s
             self._has_started |= stream.is_video
+
+    def _holds_continuation(self) -> bool:
+        """The end of a PES packet must not begin the next one's frame, which may begin another HLS part."""
+        if not self._parts or self._reference is None:
+            return False
+        return self._reference.pid in list_payload_pids(b"".join(self._parts))
 
     def _complete_keyframe(self, stream: Stream, packets: bytes, offset: int, headers: bytes) -> bytes:
         output = stream.detector.complete_keyframe(packets, offset, headers)

@@ -9,13 +9,14 @@ import sys
 
 import pytest
 
+from relaytree.node.ingest.mpegts import NULL_PACKET, TransportStreamSegmenter
 from relaytree.node.ingest.mpegts_packets import create_packet, is_unit_start, read_pid, split_packets
 from relaytree.node.ingest.mpegts_tables import _compute_crc
 from relaytree.node.output.hls import fmp4, fmp4_muxer
 from relaytree.runtime.http import HttpError
 from tests.support.hls import sources
 from tests.support.hls.clients import check_recordings, parse_playlist
-from tests.support.hls.packaging import Origin, create_packager, read_resource, record_edge
+from tests.support.hls.packaging import Origin, Picture, create_packager, read_resource, record_edge
 
 pytestmark = pytest.mark.skipif(shutil.which("ffmpeg") is None, reason="ffmpeg is not installed")
 
@@ -232,3 +233,32 @@ def test_any_exception_of_the_muxer_fails_one_resource_once(tmp_path, monkeypatc
 def test_node_imports_the_muxer_before_its_first_request():
     script = "import sys, relaytree.node.server; sys.exit('av' not in sys.modules)"
     subprocess.run([sys.executable, "-c", script], check=True)
+
+
+def test_picture_whose_end_arrives_with_the_next_one_is_whole(tmp_path):
+    data = sources.encode_clip(tmp_path / "clip.ts", 9).read_bytes()
+    origin, segmenter = Origin(), TransportStreamSegmenter(lambda: 0.0)
+    for offset in range(0, len(data), 7 * 188):  # The timer closes the segment after each datagram.
+        for frame in segmenter.parse_chunk(data[offset : offset + 7 * 188]) + segmenter.close_segment():
+            origin.publish(
+                Picture(frame.decoding_time_s, frame.is_keyframe), 9 * offset / len(data), payload=frame.payload
+            )
+    frames = decode_frames(join_segments(record_edge(origin.frames[0], playlist_name=PLAYLIST_NAME)), "v")
+    assert [checksum for _, checksum in frames] == [checksum for _, checksum in decode_frames(data, "v")[:200]]
+
+
+def test_audio_whose_pes_packets_span_three_parts_is_complete(tmp_path):
+    clip_path = sources.encode_clip(tmp_path / "clip.ts", 13, f"{sources.VIDEO_OPTIONS} -b:a 64k -muxrate 1000000")
+    packets, count = split_packets(clip_path.read_bytes()), 0
+    audio_packets = [packet for packet in packets if read_pid(packet) == AUDIO_PID]
+    for index, packet in enumerate(packets):
+        if read_pid(packet) in (AUDIO_PID, 0x1FFF):
+            is_due = count < (index - 200) * len(audio_packets) / len(packets)
+            packets[index], count = audio_packets[count] if is_due else NULL_PACKET, count + is_due
+    expected_frames = decode_frames(clip_path.read_bytes(), "a", is_adts=True)
+    clip_path.write_bytes(b"".join(packets))
+    frames = decode_frames(
+        join_segments(record_edge(Origin().publish_clip(clip_path), playlist_name=PLAYLIST_NAME)), "a"
+    )
+    assert len(frames) > 450
+    assert [checksum for _, checksum in frames] == [checksum for _, checksum in expected_frames[: len(frames)]]

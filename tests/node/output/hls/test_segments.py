@@ -281,3 +281,16 @@ def test_one_freeze_of_the_source_changes_neither_the_parts_nor_the_target_durat
     recording = record_edge(Origin().publish_all(pictures))
     check_recordings(recording)
     assert all("#EXT-X-PART:" in text and "TARGETDURATION:2\n" in text for _, text in recording.playlists)
+
+
+@pytest.mark.parametrize("is_takeover", [False, True])
+def test_short_jump_of_a_program_is_a_discontinuity_without_gaps(is_takeover):
+    origin = Origin()
+    for index, picture in enumerate(list_pictures(12) + list_pictures(9, start_s=18.4)):
+        if index == 300 and is_takeover:
+            origin.publishers = [object(), object()]
+        for channel in (0, 1):
+            origin.publish(picture, index / 25, channel)
+    high, low = (record_edge(frames) for frames in origin.frames)
+    assert check_recordings(high) == check_recordings(low) and len(set(check_recordings(high).values())) == 2
+    assert not any("GAP" in text for _, text in high.playlists)

@@ -1,7 +1,9 @@
 """A window's segments and parts as fragmented MP4. A part is converted at its first request (sans-I/O)."""
 
 import functools
+import itertools
 import zlib
+from collections.abc import Iterator
 
 from relaytree.node.ingest.mpegts_packets import PACKET_SIZE, read_pid
 from relaytree.node.output.hls.elementary_streams import extract_parameter_sets, read_pes_packets
@@ -11,6 +13,7 @@ from relaytree.node.stamps import AudioTrack
 from relaytree.runtime.http import HttpError
 
 _MAX_PART_COUNT = 64  # Of a segment, for the sequence numbers of fragments.
+_MAX_EARLIER_PART_COUNT = 8  # A multiplexer can spread one PES packet of audio over several.
 
 
 def get_initialization_name(segment: Segment) -> str:
@@ -87,15 +90,29 @@ class Fmp4Converter:
         return muxer
 
 
+def _list_earlier_parts(window: SegmentWindow, segment: Segment, index: int) -> Iterator[bytes | None]:
+    """Yield the media before part `index`, newest first, up to a gap or a discontinuity. None is pending media."""
+    while not segment.is_pending:
+        for part in reversed(segment.parts[:index]):
+            if part.data is None:
+                return
+            yield part.data
+        if segment.is_discontinuity or (previous := window.get_segment(segment.index - 1)) is None:
+            return
+        segment, index = previous, len(previous.parts)
+    yield None
+
+
 def _convert_part(muxer: Muxer, window: SegmentWindow, segment: Segment, index: int) -> bytes | None:
-    """Return None while the media of the previous part is pending."""
+    """Return None while earlier media that the part needs is pending."""
     part, previous_data = segment.parts[index], b""
     assert part.data is not None
-    previous_segment = segment if index else window.get_segment(segment.index - 1)
-    if previous_segment and (index or not segment.is_discontinuity) and muxer.needs_previous_part(part.data):
-        if previous_segment.is_pending:
+    for data in itertools.islice(_list_earlier_parts(window, segment, index), _MAX_EARLIER_PART_COUNT):
+        if not muxer.needs_earlier_part(part.data, previous_data):
+            break
+        if data is None:
             return None
-        previous_data = previous_segment.parts[index - 1].data or b""
+        previous_data = data + previous_data
     time_us = segment.time_us + sum(earlier.duration_us for earlier in segment.parts[:index])
     is_keyframe = segment.is_independent and not index
     number = (segment.index * _MAX_PART_COUNT + index) % (1 << 30) + 1

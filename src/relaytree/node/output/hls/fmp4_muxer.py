@@ -1,12 +1,13 @@
 """Converts MPEG-TS parts to fragmented MP4 with libavformat's muxer. See journal/hls-fmp4.md.
 
 A fragment has the first video and the first audio stream, on the timeline of the dates. It depends only on its part, on
-the stamps and on the audio frame that the previous part left incomplete, so every edge produces the same bytes.
+the stamps and on the audio frame that earlier parts left incomplete, so every edge produces the same bytes.
 """
 
 import bisect
 import io
 import itertools
+import re
 from collections.abc import Iterator
 from fractions import Fraction
 from typing import NamedTuple
@@ -14,7 +15,7 @@ from typing import NamedTuple
 import av
 from av.bitstream import BitStreamFilterContext
 
-from relaytree.node.ingest.audio_headers import pad_audio_header, parse_audio_header
+from relaytree.node.ingest.audio_headers import AudioFormat, pad_audio_header, parse_audio_header
 from relaytree.node.ingest.mpegts_packets import PACKET_SIZE, TICKS_PER_S, read_pid, split_packets
 from relaytree.node.output.hls.elementary_streams import PesPacket, extract_parameter_sets, read_pes_packets
 from relaytree.node.output.hls.window import extract_tables
@@ -29,6 +30,7 @@ _MUXER_OPTIONS = {
     "use_editlist": "0",
     "write_btrt": "0",
 }
+_AUDIO_SYNC_BYTE = re.compile(rb"[\xff\x0b]")  # Of AAC and MPEG audio, and of AC-3.
 
 
 class _Sample(NamedTuple):
@@ -64,18 +66,19 @@ class Muxer:
             raise ValueError(f"PID {pid} has no audio frame of AAC in ADTS, MP2, MP3, AC-3 or E-AC-3")
         self.initialization = self._mux_samples(video_samples, audio_samples, 1)[0]
 
-    def needs_previous_part(self, part: bytes) -> bool:
-        return any(
-            packet.decoding_time is None or parse_audio_header(packet.data) is None
-            for packet in self._read_audio(part)[:1]
-        )
+    def needs_earlier_part(self, part: bytes, previous_parts: bytes) -> bool:
+        """Return whether the first audio frame that ends in `part`, or its timestamp, may precede `previous_parts`."""
+        if not (packets := self._read_audio(part)[:1]):
+            return False
+        packets = [packet for packet in self._read_audio(previous_parts) + packets if packet.decoding_time is not None]
+        return len(packets) < 2 and not any(parse_audio_header(packet.data) for packet in packets)
 
     def create_fragment(
-        self, part: bytes, previous_part: bytes, time_us: int, duration_us: int, is_keyframe: bool, number: int
+        self, part: bytes, previous_parts: bytes, time_us: int, duration_us: int, is_keyframe: bool, number: int
     ) -> bytes:
         """`time_us` is the date of the first picture. `number` rises from part to part."""
         pictures = [] if self._video is None else _merge_packets(read_pes_packets(part, self._video.id))
-        audio_packets, previous_packets = self._read_audio(part), self._read_audio(previous_part)
+        audio_packets, previous_packets = self._read_audio(part), self._read_audio(previous_parts)
         times = (packet.decoding_time for packet in (*pictures, *audio_packets) if packet.decoding_time is not None)
         if (first_time := next(times, None)) is None:
             raise ValueError("the part has no timestamp")
@@ -108,14 +111,31 @@ class Muxer:
     def _read_audio(self, media: bytes) -> list[PesPacket]:
         return read_pes_packets(media, self._audio_pid) if self._audio is not None and media else []
 
+    def _is_decodable(self, frame_format: AudioFormat | None) -> bool:
+        """MP4 omits the headers of AAC, so only the other codecs can change their format within a track."""
+        if frame_format is None or self._audio_format is None:
+            return False
+        return frame_format == self._audio_format or frame_format.codec_name == self._audio_format.codec_name != "aac"
+
+    def _find_audio_frame(self, data: bytes) -> int | None:
+        offsets = (match.start() for match in _AUDIO_SYNC_BYTE.finditer(data))
+        return next((offset for offset in offsets if self._is_decodable(parse_audio_header(data[offset:]))), None)
+
     def _split_audio(self, packets: list[PesPacket], skipped_size: int) -> list[_Sample]:
         """Return the complete frames that end after `skipped_size` bytes.
 
-        A packet's timestamp is that of the first frame that begins in it. Frames that the track cannot decode are left
-        out: those of another codec, and those of AAC with another format, because MP4 omits their headers.
+        A packet's timestamp is that of the first frame that begins in it.
         """
-        packets, track_format = list(itertools.dropwhile(lambda packet: not packet.data, packets)), self._audio_format
-        if track_format is None or not packets:
+        if (track_format := self._audio_format) is None:
+            return []
+        # The parser would follow a false sync word in the remainder of an earlier frame.
+        for index, packet in enumerate(packets):
+            start = None if packet.decoding_time is None else self._find_audio_frame(packet.data)
+            skipped_size -= len(packet.data) if start is None else start
+            if start is not None:
+                packets = [packet._replace(data=packet.data[start:]), *packets[index + 1 :]]
+                break
+        else:
             return []
         offsets = [0, *itertools.accumulate(len(packet.data) for packet in packets)]
         samples, offset, packet_index, time = [], 0, -1, None
@@ -126,10 +146,7 @@ class Muxer:
             offset += len(frame)
             if time is not None and (frame_format := parse_audio_header(frame)) is not None:
                 duration = frame_format.frame_sample_count * TICKS_PER_S / frame_format.sample_rate
-                is_decodable = (
-                    frame_format == track_format or frame_format.codec_name == track_format.codec_name != "aac"
-                )
-                if is_decodable and skipped_size < offset <= offsets[-1]:
+                if self._is_decodable(frame_format) and skipped_size < offset <= offsets[-1]:
                     samples.append(_Sample(frame, round(time), round(time), round(duration), True))
                 time += duration
         return samples

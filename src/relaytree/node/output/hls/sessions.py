@@ -80,7 +80,7 @@ class Session:
     scope: str
     is_steered: bool
     lease_time_s: float
-    is_unconfirmed: bool = False  # It came from an edge that did not answer.
+    is_unconfirmed: bool = False  # It came from an edge that did not answer, and has not confirmed it since.
     holds: dict[int, Hold] = field(default_factory=dict)  # By channel.
     budgets: dict[int, TokenBucket] = field(default_factory=dict)  # In seconds of media, by channel.
     unreported_s: dict[int, float] | None = None  # While it is shared: what this edge has served, by channel.
@@ -180,17 +180,28 @@ class SessionTable:
             start_task(self._send_usage(edge, SessionUsage(items)))
 
     async def _send_usage(self, edge: int, usage: SessionUsage) -> None:
+        """Without an answer, it is repeated without the durations, which would add up during a partition."""
         session_ids = [session_id for session_id, _, _ in usage.durations_s]
-        for session_id in await self._ask_edge(edge, usage, _ids_decoder, session_ids) or ():
-            if (session := self.sessions.get(session_id)) is not None:
+        answer = await self._ask_edge(edge, usage, _ids_decoder, session_ids)
+        unknown_ids = set(answer or ())
+        for session_id, channel, _ in usage.durations_s:
+            if (session := self.sessions.get(session_id)) is None or session.unreported_s is None:
+                continue
+            if answer is None:
+                session.unreported_s.setdefault(channel, 0.0)
+            elif session_id in unknown_ids:
                 session.unreported_s = None  # If that edge opens it again, it reports first.
+            else:
+                session.is_unconfirmed = False
 
     async def _receive_usage(self, connection: PeerConnection, usage: SessionUsage) -> None:
         now_s, unknown_ids = time.monotonic(), []
         for session_id, channel, duration_s in usage.durations_s:
             if (session := self.sessions.get(session_id)) is None:
                 unknown_ids.append(session_id)
+                self._closed_ids.pop(session_id, None)  # It continues at the other edge.
             else:
+                session.is_unconfirmed = False
                 session.start_sharing(now_s)
                 session.charge_media(channel, duration_s, now_s)
         connection.send_message(unknown_ids)
