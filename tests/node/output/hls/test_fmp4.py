@@ -262,3 +262,16 @@ def test_audio_whose_pes_packets_span_three_parts_is_complete(tmp_path):
     )
     assert len(frames) > 450
     assert [checksum for _, checksum in frames] == [checksum for _, checksum in expected_frames[: len(frames)]]
+
+
+@pytest.mark.xfail(reason="TL3", strict=True, raises=AssertionError)
+def test_audio_is_listed_while_its_video_has_stopped(tmp_path):
+    origin, times_s = Origin(), [0.0]
+    segmenter = TransportStreamSegmenter(lambda: times_s[-1])
+    for index, picture in enumerate(sources.split_clip(sources.encode_clip(tmp_path / "clip.ts", 11))):
+        times_s.append(index / sources.FPS)
+        packets = (packet for packet in split_packets(picture.payload) if index < 175 or read_pid(packet) != 0x100)
+        for frame in segmenter.parse_chunk(b"".join(packets)) + segmenter.close_segment():
+            origin.publish(Picture(frame.decoding_time_s, frame.is_keyframe), times_s[-1], payload=frame.payload)
+    segments = parse_playlist(record_edge(origin.frames[0]).playlists[-1][1]).segments
+    assert sum(segment.duration or 0 for segment in segments) >= 8

@@ -294,3 +294,33 @@ def test_short_jump_of_a_program_is_a_discontinuity_without_gaps(is_takeover):
     high, low = (record_edge(frames) for frames in origin.frames)
     assert check_recordings(high) == check_recordings(low) and len(set(check_recordings(high).values())) == 2
     assert not any("GAP" in text for _, text in high.playlists)
+
+
+def start_with_newest_segment(frames):
+    """Return the packager of an edge that joins at frame 500, and gets no older segment of the history."""
+    history, packager = SegmentHistory(), Packager(lambda: None, list, lambda _sequence: None)
+    for index, frame in enumerate(frames[:501]):
+        history.add_frame(index + 1, frame)
+    packager.write_frame(frames[500])
+    packager.add_outline(HistoryOutline(*take_section(data := bytearray(history.encode_history(501)))))
+    packager.add_segment_frames(take_section(data)[0])
+    return packager
+
+
+def test_segments_that_a_slow_history_lacks_leave_the_playlist():
+    packager = start_with_newest_segment(frames := Origin().publish_all(list_pictures(24.2)))
+    first_names = list_media_names(read_playlist(packager))
+    for frame in frames[501:]:
+        packager.write_frame(frame)
+    names = list_media_names(read_playlist(packager))
+    assert len(names) == 3 and all(read_resource(packager, name) for name in names)
+    packager.abandon_history()
+    with pytest.raises(HttpError, match="is a gap"):
+        read_resource(packager, first_names[1])
+
+
+@pytest.mark.xfail(reason="TL8", strict=True, raises=AssertionError)
+def test_first_playlist_of_a_cold_edge_has_only_segments_that_arrive():
+    packager = start_with_newest_segment(Origin().publish_all(list_pictures(21)))
+    names = list_media_names(read_playlist(packager))
+    assert not packager.is_startable or all(read_resource(packager, name) for name in names)

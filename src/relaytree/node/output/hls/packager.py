@@ -185,6 +185,12 @@ class Packager:
                 window.complete_segments(complete._window)
         self._handle_change()
 
+    def abandon_history(self) -> None:
+        for window in self._list_windows():
+            window.discard_pending_segments()
+        self._playlists = {}
+        self._handle_change()
+
     def write_frame(self, frame: Buffer) -> None:
         if self._is_resuming:
             self._is_resuming = False

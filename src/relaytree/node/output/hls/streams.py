@@ -43,7 +43,7 @@ class HlsStream:
         self.session_count = 0
         self._data_plane, self._channel, self._feed = data_plane, channel, feed
         self._name = data_plane.plan.directory.channels[channel].name
-        self._history_time_s = math.inf  # Of its request.
+        self._history_time_s = self._history_deadline_s = math.inf  # Of its request, and of its last block.
         self._viewer: Viewer | None = None
         self._waiting_requests: list[_WaitingRequest] = []
         self._changed = asyncio.Event()
@@ -89,6 +89,9 @@ class HlsStream:
         if now_s >= self._history_time_s + _OUTLINE_TIMEOUT_S:
             self.packager.add_outline(HistoryOutline([], 0))
         self.packager.is_history_late = now_s >= self._history_time_s + _NEWEST_SEGMENT_TIMEOUT_S
+        if now_s >= self._history_deadline_s:
+            self._history_deadline_s = math.inf
+            self.packager.abandon_history()
         if not self.packager.is_open:
             self._open_stream()
         if self._waiting_requests and self._waiting_requests[0].deadline_s <= now_s:
@@ -104,6 +107,7 @@ class HlsStream:
 
     def _request_history(self, end_sequence: int) -> None:
         self._history_time_s = time.monotonic()
+        self._history_deadline_s = self._history_time_s + HISTORY_TIMEOUT_S
         self._data_plane.request_history(self._channel, end_sequence, self.packager)
         self._changed.set()
 

@@ -13,7 +13,7 @@ from relaytree.model.records import KEYFRAME_FLAG, RECORD_HEADER
 from relaytree.node.ingest.mpegts_keyframes import MAX_KEYFRAME_INTERVAL_S
 from relaytree.node.ingest.mpegts_packets import PACKET_SIZE, read_pid
 from relaytree.node.interface import RECORD_OFFSET, Buffer
-from relaytree.node.stamps import KEYFRAME_START_BYTES, NO_AUDIO_TRACK, AudioTrack, Stamp
+from relaytree.node.stamps import KEYFRAME_START_BYTES, MIN_SEGMENT_COUNT, NO_AUDIO_TRACK, AudioTrack, Stamp
 
 LISTED_TARGET_COUNT = 4  # A playlist lists this many target durations.
 MAX_WINDOW_BYTES = 128 << 20
@@ -79,7 +79,7 @@ class SegmentWindow:
         """Requires `can_start_window`."""
         self.segments = deque[Segment]()
         self.start_index = self.first_listed_index = stamp.segment_index
-        self._publication_start_index = stamp.segment_index  # Of the first segment after the latest `close`.
+        self._publication_start_index = stamp.segment_index  # A new session needs segments from here on.
         self._stamp_time_us = _read_origin_time_us(frame)  # Of the latest stamped frame.
         self._declared_target_s = stamp.target_duration_s
         self.target_duration_s, self.part_target_us = stamp.target_duration_s, stamp.part_target_us
@@ -195,6 +195,14 @@ class SegmentWindow:
                     segment.parts[index] = Part(segment.parts[index].duration_us, part.data)
                 segment.size_bytes, segment.is_pending = complete.size_bytes, False
 
+    def discard_pending_segments(self) -> None:
+        """Make them gaps, because their media will not arrive."""
+        for segment in self.segments:
+            if segment.is_pending:
+                segment.parts = [Part(part.duration_us, None) for part in segment.parts]
+                segment.size_bytes, segment.is_pending, segment.part_lines = 0, False, {}
+                self._publication_start_index = max(self._publication_start_index, segment.index + 1)
+
     def _estimate_open_duration_us(self) -> int:
         """No stamp gives the end of the last part before a discontinuity. Every edge derives it from the same times."""
         duration_us = _read_origin_time_us(self._last_frame) - _read_origin_time_us(self._first_frame)
@@ -285,6 +293,9 @@ class SegmentWindow:
         while len(self.segments) > kept_count:
             self.segments.popleft()
         self.first_listed_index = max(self.first_listed_index, self.segments[0].index)
+        pending_index = max((segment.index for segment in self.segments if segment.is_pending), default=-1)
+        if self.position[0] - pending_index > MIN_SEGMENT_COUNT:  # No new player needs it, and it may never arrive.
+            self.first_listed_index = max(self.first_listed_index, pending_index + 1)
 
 
 def can_start_window(frame: Buffer, stamp: Stamp) -> bool:
