@@ -22,6 +22,8 @@ TRUNKS = (ORIGIN, WEST), (WEST, EAST), (EAST, WEST), (BACKUP_SITE, EAST)
 class OriginDriver(EngineDriver):
     """Origins that report the final sequence number of each switchover that is ready."""
 
+    keyframeless_channels = ()
+
     def __init__(self, start, pairs=PAIRS, publishing_origins=(ORIGIN, BACKUP)):
         super().__init__(start, pairs)
         self.publishing_origins = set(publishing_origins)
@@ -30,7 +32,7 @@ class OriginDriver(EngineDriver):
     def send_reports(self):
         switchovers = list_running_switchovers(self.plan.origin_assignments).items()
         for node in (ORIGIN, BACKUP, THIRD):
-            report = NodeReport(node, 1, self.plan.epoch)
+            report = NodeReport(node, 1, self.plan.epoch, keyframeless_channels=self.keyframeless_channels)
             report.final_sequences = {
                 index: 77 for index, switchover in switchovers if switchover.is_ready and switchover.predecessor == node
             }
@@ -91,6 +93,19 @@ def test_epoch_of_a_cut_fails_over_and_the_heal_does_not_fail_back(trunk, has_ne
     driver.cut_trunks()
     driver.run_switchovers(70)
     assert driver.get_origins() == [BACKUP] * 4 and not driver.has_refused_pair()
+
+
+def test_working_origin_is_left_only_for_a_backup_that_can_start():
+    driver = OriginDriver(create_network())
+    driver.keyframeless_channels = (0,)
+    driver.send_reports()
+    driver.cut_trunks((WEST, EAST))
+    driver.run_switchovers()
+    assert driver.get_origins() == [ORIGIN, BACKUP, BACKUP, BACKUP]
+    assert driver.get_refusal_reasons() == {(0, EAST_EDGE): "unreachable"}
+    driver.keyframeless_channels = ()
+    driver.run_switchovers(3)
+    assert driver.get_origins() == [BACKUP] * 4 and not len(driver.plan.refusals) and not driver.has_failed_over()
 
 
 def test_loss_of_the_only_neighbor_site_fails_over():

@@ -79,6 +79,8 @@ class NodeReport(msgspec.Struct, omit_defaults=True, tag=True, gc=False):
     stalled_channels: tuple[int, ...] = ()
     # Origins only, by channel with two origins and MPEG-TS: whether a publisher has recently sent motion video.
     has_video: dict[int, bool] = {}
+    # Origins only: the channels whose publisher stands by, and could start only at a keyframe that is not due soon.
+    keyframeless_channels: tuple[int, ...] = ()
     # Origins only: a list of `InputHealth` in MessagePack, which only the operator's calls decode.
     input_health: bytes = b""
     # Set by a planner whose log has skipped `epoch`.

@@ -108,8 +108,7 @@ class NodeApi:
         report.streamless_channels = tuple(
             each for each in channels if self._subscriptions.get_feed(each).is_unavailable
         )
-        report.has_video = self._publishing.get_video_states()
-        report.input_health = self._publishing.monitor.encode_report()
+        self._publishing.complete_report(report)
 
     def close_streams(self) -> None:
         refusal = Refusal("shutdown", f"{self._data_plane.plan.name} is stopping")

@@ -11,6 +11,7 @@ import math
 from collections import deque
 from typing import Literal
 
+from relaytree.model.control_messages import REPORT_INTERVAL_S
 from relaytree.model.records import KEYFRAME_FLAG, MAX_FRAME_SIZE_BYTES
 from relaytree.model.refusal import Refusal
 from relaytree.model.sizing import REPLAY_DURATION_S, compute_declared_descriptor
@@ -42,6 +43,8 @@ PUBLISHER_IDLE_TIMEOUT_S = 10.0
 # A measured descriptor stays reserved this long for a publisher that reconnects.
 DESCRIPTOR_RETENTION_S = 3 * PUBLISHER_IDLE_TIMEOUT_S
 MAX_RETAINED_BYTES = 2 * MAX_FRAME_SIZE_BYTES
+# A takeover between origins may wait this long for a keyframe. The planner acts on a report of up to this age.
+_MAX_TAKEOVER_WAIT_S, _MAX_REPORT_AGE_S = RECOVERY_BOUND_S / 2, REPORT_INTERVAL_S + RECOVERY_BOUND_S / 4
 # A longer interval between two frames is a pause. Consecutive pauses are the stream's frame interval.
 _MIN_PAUSE_S = 0.1
 _INTERVAL_SAMPLE_COUNT = 4
@@ -148,6 +151,15 @@ class ChannelInput:
         if now_s < self._television_end_s:
             return True
         return False if all(publisher.is_transport_stream for publisher in self.publishers.values()) else None
+
+    def is_keyframeless(self, now_s: float) -> bool:
+        """Return whether the channel belongs in `NodeReport.keyframeless_channels`."""
+        if (publisher := self._selected) is None or self.is_published(publisher):
+            return False
+        age_s = now_s - publisher.keyframe_time_s
+        declared_s = self._data_plane.plan.directory.channels[self._channel].keyframe_interval_s
+        wait_s = max(publisher.keyframe_intervals_s, default=declared_s) - max(age_s, REPLAY_DURATION_S)
+        return age_s + _MAX_REPORT_AGE_S > REPLAY_DURATION_S and wait_s > _MAX_TAKEOVER_WAIT_S + _MIN_PAUSE_S
 
     def receive_frame(
         self,

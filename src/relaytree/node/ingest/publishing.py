@@ -17,6 +17,7 @@ from relaytree.model.errors import InputError
 from relaytree.model.input_health import InputState
 from relaytree.model.node_plan import StaleIndexes
 from relaytree.model.refusal import Refusal
+from relaytree.model.reports import NodeReport
 from relaytree.model.sizing import compute_envelope
 from relaytree.node.ingest.channel_input import PUBLISHER_IDLE_TIMEOUT_S, ChannelInput, Publisher, Role
 from relaytree.node.ingest.hls_numbering import Program
@@ -104,15 +105,17 @@ class PublishingService:
     def schedule_switchover(self, channel: int, lead_s: float) -> bool:
         return channel in self._inputs and self._inputs[channel].schedule_switchover(lead_s, time.monotonic())
 
-    def get_video_states(self) -> dict[int, bool]:
-        """Return `NodeReport.has_video`."""
+    def complete_report(self, report: NodeReport) -> None:
         channels, now_s = self._data_plane.plan.directory.channels, time.monotonic()
-        return {
-            channel: state
+        inputs = {
+            channel: self._inputs[channel]
             for channel, _ in self.publications
             if channels[channel].backup_origin is not None
-            and (state := self._inputs[channel].get_video_state(now_s)) is not None
         }
+        states = {channel: channel_input.get_video_state(now_s) for channel, channel_input in inputs.items()}
+        report.has_video = {channel: state for channel, state in states.items() if state is not None}
+        report.keyframeless_channels = tuple(channel for channel in inputs if inputs[channel].is_keyframeless(now_s))
+        report.input_health = self.monitor.encode_report()
 
     def describe_publishers(self, role: Role) -> dict[str, dict[str, object]]:
         """Return the status of the publishers with `role`, by channel name."""

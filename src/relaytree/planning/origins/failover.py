@@ -214,6 +214,7 @@ class OriginFailover:
 
         The tables omit the former trees of running switchovers, so new ones wait for those. Both origins must hold the
         present assignment. Recent shedding at the successor would cancel the switchover, which can cause a gap.
+        The repair of an unserved viewer would stop the predecessor at once, so its successor must be able to start.
         """
         if self.has_running_switchover() or list_running_switchovers(inputs.plan.origin_assignments):
             return {}
@@ -223,6 +224,7 @@ class OriginFailover:
             for index, successor in self._find_successors(inputs, self._list_offered_channels()).items()
             if not self._switchovers.has_unverified_trunks(index)
             and successor not in shed_sources
+            and not (index in self._limited_channels and index in self._reports[successor].keyframeless_channels)
             and all(
                 node in self._reports and self._reports[node].epoch >= self.assignments[index].epoch
                 for node in (self.assignments[index].node, successor)
@@ -592,6 +594,13 @@ class OriginFailover:
     def _fail_over(
         self, inputs: OriginInputs, successors: Mapping[int, int], condition: MoveCondition, can_preempt: bool = False
     ) -> set[int]:
+        """A working origin is not stopped for a successor that cannot start. A planned switchover follows instead."""
+        successors = {
+            index: node
+            for index, node in successors.items()
+            if index not in self._reports[node].keyframeless_channels
+            or self._get_assignment(inputs, index).node in self._unresponsive_origins
+        }
         moved = try_moves(inputs.planner, successors, condition, is_kept=True, can_preempt=can_preempt)
         self._store_changes({index: self._select_assignment(inputs, index, is_failing=True) for index in moved})
         return moved
