@@ -11,7 +11,7 @@ no such budget, because a kick-off looks like a flood until its requests arrive 
 | Charge them when they close without a token | Not built: 14,000 that arrive at once and stay open would all pass. |
 | **Accept at once, and start connections in turn by address** | Chosen, with the three rules below. |
 
-- At an edge, an address may start 256 connections before they are charged. Each one that authenticates pays for the next, so a proxy is not limited.
+- At an edge, an address may start 512 connections before they are charged. Each one that authenticates pays for two, and raises that credit, so a proxy is not limited.
 - Within an address, connections start in order. Once one has waited for 1 s, those younger than 0.1 s go first. That also admits a valid
   client behind the flood's own address, unless the flood opens connections faster than the budget without waiting for answers.
 - Unauthenticated connections hold at most half of the connection limit. Beyond it the oldest is closed.
@@ -23,4 +23,11 @@ no such budget, because a kick-off looks like a flood until its requests arrive 
 | `edge-headers` | 6 | 0 |
 | `edge-headers --tls` | 4 | 0 |
 
-Ten clients that repeat handshakes took 81 to 86% of an edge's relay process at about 600 a second. They now get 180 a second.
+## Two first choices failed
+
+A fixed credit of 256 split a burst from one address into rounds. With 500 HTTPS viewers at once on one core, the last answer took 0.61 to 1.41 s in four bursts, against 0.58 to 0.88 s before.
+With the growing credit, 1,100 viewers had a median of 1.22 s and a maximum of 2.25 and 2.42 s, against 1.17 and 2.12 s (`benchmarks.edge steps`).
+
+Charging each handshake to a fifth of one CPU allowed 167 connections a second, whatever the edge's size. An independent tester then starved a quarter of the valid joins behind a proxy with 250
+preflights or expired tokens a second (RE1). The fifth now covers only the relay process, and the handshake rate follows the workers. That script has no late join at 250 a second on two CPUs,
+or at 600 on four. The table's runs precede this change. After it, `edge-headers --tls` on two CPUs, which the flood shares, failed 1 of 8 joins.

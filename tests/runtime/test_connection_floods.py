@@ -14,7 +14,7 @@ from relaytree.runtime.https_certificate import ServerCertificate
 from relaytree.runtime.input_limits import CpuBudget
 from relaytree.runtime.tls import create_http_client_context
 from tests.runtime.test_http import create_replica_config
-from tests.runtime.test_input_limits import measure_cpu_share
+from tests.runtime.test_input_limits import measure_cpu_share, send_request
 from tests.support.edges import read_frames, serve_live_edge
 from tests.support.fake_data_plane import FakeDataPlane, serve_fake_node
 from tests.support.waiting import wait_until
@@ -52,6 +52,7 @@ async def test_valid_connection_overtakes_a_flood(monkeypatch, name, source_host
     """The budgets admit 20 connections a second, so the flood's last one waits for over 20 s."""
     monkeypatch.setattr(input_limits.InputBudgets.__init__, "__defaults__", (0.004,))
     monkeypatch.setattr(pool, "_MAX_UNAUTHENTICATED_SHARE", 0.004, raising=False)
+    monkeypatch.setattr(pool, "_CLIENT_CREDIT_COUNT", 100, raising=False)
     async with serve_fake_node(FakeDataPlane(name)) as node, contextlib.AsyncExitStack() as stack:
         await open_flood(node.port, stack, 900)
         await asyncio.sleep(1.5 * (source_host == "127.0.0.1"))
@@ -82,6 +83,39 @@ async def test_authenticated_connections_of_one_address_use_no_budget(monkeypatc
         await read_frames(subscription, 1)
 
 
+async def test_viewer_also_pays_for_the_connection_of_its_preflight(monkeypatch):
+    """RE1."""
+    monkeypatch.setattr(pool, "_MAX_UNAUTHENTICATED_SHARE", 1e-6)
+    monkeypatch.setattr(pool, "_CLIENT_CREDIT_COUNT", 4)
+    monkeypatch.setattr(connection_queue, "_MAX_EARNED_COUNT", 0)
+    async with serve_live_edge() as edge, asyncio.timeout(30):
+        for _ in range(200):
+            preflight = b"OPTIONS /v1/channels/channel-1/frames HTTP/1.0\r\n\r\n"
+            assert b" 204 " in await send_request(edge.node.port, preflight)
+            assert await request_status(edge.node.port, "127.0.0.1") == 200
+
+
+@pytest.mark.parametrize(("max_worker_count", "min_rate"), [(0, 300), (1, 500), (3, 900)])
+async def test_rate_of_unauthenticated_https_connections_follows_the_workers(certificate, max_worker_count, min_rate):
+    """RE1: 250 a second, as from players with an expired token, starved the valid clients of their proxy."""
+    async with serve_fake_node(FakeDataPlane("edge-1"), max_worker_count, certificate) as node:
+        assert pool._MAX_UNAUTHENTICATED_SHARE / node.pool._accepted._duration_s > min_rate
+
+
+async def test_each_authentication_starts_two_waiting_connections():
+    (budget := CpuBudget(1e-6)).record_work(1)
+    started, address = [], ("192.0.2.1", 1)
+    with contextlib.closing(ConnectionQueue(budget, 1, started.append, credit_count=2)) as queue:
+        for _ in range(20):
+            queue.add_connection(AcceptedConnection(socket.socket(), address, time.monotonic()))
+        assert len(started) == 2
+        for _ in range(6):
+            queue.refund_connection(address)
+        assert len(started) == 14
+    for connection in started:
+        connection.socket.close()
+
+
 async def test_full_queue_closes_only_an_overdue_connection(monkeypatch):
     monkeypatch.setattr(connection_queue, "_MAX_CAPACITY", 2)
     monkeypatch.setattr(connection_queue, "_MIN_CAPACITY", 2)
@@ -103,9 +137,10 @@ def test_addresses_of_one_ipv6_subnet_are_one_client():
 
 async def test_handshakes_without_a_token_take_a_bounded_share_of_an_edge(tmp_path, certificate, monkeypatch):
     monkeypatch.setattr(pool, "_CLIENT_CREDIT_COUNT", 4, raising=False)
+    monkeypatch.setattr(pool, "_LOCAL_HANDSHAKES_PER_S", 20, raising=False)
     async with serve_fake_node(FakeDataPlane("edge-1"), 0, certificate) as node:
         await measure_cpu_share(node.port, 4, b"", b"", create_http_client_context(tmp_path))
-        assert 20 < next(node.pool._connection_ids) < 2.5 * 200
+        assert 20 < next(node.pool._connection_ids) < 150
 
 
 async def test_handshakes_beyond_the_relay_process_budget_start_a_worker(tmp_path, certificate, monkeypatch):

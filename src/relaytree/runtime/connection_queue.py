@@ -22,6 +22,7 @@ _MIN_CAPACITY, _MAX_CAPACITY = 64, 16_384  # In connections. Between these, the 
 _MAX_ORDERED_WAIT_S, _MAX_OVERLOADED_WAIT_S = 1.0, 0.1
 _MAX_EVICTIONS_PER_S, _MAX_EVICTION_BURST_COUNT = 4000, 64  # With its accept, each takes about 25 µs.
 _MAX_CREDIT_RATIO = 4  # Of the credit of all clients to that of one.
+_MAX_EARNED_COUNT = 4096
 
 
 class AcceptedConnection(NamedTuple):
@@ -34,6 +35,7 @@ class _Client:
     def __init__(self, take_turn: Callable[[], None]) -> None:
         self.take_turn = take_turn
         self.unpaid_count = 0  # Of its started connections.
+        self.earned_count = 0  # Further credit, from those that have authenticated.
         # Both are oldest first.
         self.recent: OrderedDict[AcceptedConnection, None] = OrderedDict()
         self.overdue: OrderedDict[AcceptedConnection, None] = OrderedDict()
@@ -50,7 +52,8 @@ class _Client:
 class ConnectionQueue:
     """Charges `duration_s` to `budget` for each connection, and calls `start_connection`, which then owns the socket.
 
-    Up to `credit_count` connections of a client start before their charge.
+    Up to `credit_count` connections of a client start before their charge. Each refund adds one, so the rate of a
+    proxy's burst doubles with each round of requests.
     """
 
     def __init__(
@@ -95,18 +98,16 @@ class ConnectionQueue:
         if (client := self._clients.get(key := get_client_key(connection.address))) is None:
             client = self._clients[key] = _Client(partial(self._take_turn, key))
             self._budget.add_waiter(client.take_turn, key)
-        has_credit = client.unpaid_count < self._credit_count and not (client.recent or client.overdue)
-        if has_credit and (self._unpaid_count < _MAX_CREDIT_RATIO * self._credit_count):
-            client.unpaid_count += 1
-            self._unpaid_count += 1
-            self._start_connection(connection)
-        else:
-            client.recent[connection], self._connections[connection] = None, client
+        client.recent[connection], self._connections[connection] = None, client
+        self._use_credit(client)
 
     def refund_connection(self, address: Any) -> None:
         """A connection from `address` has authenticated. Its charge pays for the next one of the same client."""
         if (client := self._clients.get(get_client_key(address))) is None or not self._use_charge(client):
             self._budget.record_work(-self._duration_s)
+        else:
+            client.earned_count = min(client.earned_count + 1, _MAX_EARNED_COUNT)
+            self._use_credit(client)
 
     def close(self) -> None:
         for key, client in self._clients.items():
@@ -124,14 +125,24 @@ class ConnectionQueue:
         else:
             del self._clients[key]
 
-    def _use_charge(self, client: _Client) -> bool:
-        """Return False if `client` has neither a waiting connection nor an unpaid one."""
+    def _use_credit(self, client: _Client) -> None:
+        has_free_credit = self._unpaid_count < _MAX_CREDIT_RATIO * self._credit_count + client.earned_count
+        has_credit = has_free_credit and client.unpaid_count < self._credit_count + client.earned_count
+        if has_credit and self._start_next_connection(client):
+            client.unpaid_count += 1
+            self._unpaid_count += 1
+
+    def _start_next_connection(self, client: _Client) -> bool:
         if (connection := client.pop_connection()) is not None:
             del self._connections[connection]
             self._start_connection(connection)
-        elif client.unpaid_count:
+        return connection is not None
+
+    def _use_charge(self, client: _Client) -> bool:
+        """Return False if `client` has neither a waiting connection nor an unpaid one."""
+        if not self._start_next_connection(client):
+            if not client.unpaid_count:
+                return False
             client.unpaid_count -= 1
             self._unpaid_count -= 1
-        else:
-            return False
         return True

@@ -45,10 +45,12 @@ _TLS_COST_FACTOR = 4
 _BUSY_RELAY_SHARE = 0.3
 _BUSY_RELAY_LOCAL_LOAD = 16
 _MAX_HANDSHAKE_COUNT = 48  # Of one worker at a time, while another CPU is unused. A burst is limited by its handshakes.
-_MAX_LOCAL_READ_SHARE = 0.2  # Beyond it, the handshakes of new connections run in worker processes.
-# Connections that do not authenticate get this share of one CPU, at `CONNECTION_DURATION_S` and this for a handshake.
-_MAX_UNAUTHENTICATED_SHARE, _HANDSHAKE_DURATION_S = 0.2, 0.001
-_CLIENT_CREDIT_COUNT = 256  # A proxy may have this many connections between their start and their authentication.
+_MAX_LOCAL_READ_SHARE = 0.1  # Beyond it, the handshakes of new connections run in worker processes.
+_MAX_UNAUTHENTICATED_SHARE = 0.2  # Of the relay process, for connections that do not authenticate.
+# Their handshakes are limited to what the workers can do, so that none queue there: about three quarters of each worker
+# process, or two fifths of a relay process that can start none. Less would delay valid clients of their address.
+_PROCESS_HANDSHAKES_PER_S, _LOCAL_HANDSHAKES_PER_S = 600, 330
+_CLIENT_CREDIT_COUNT = 512  # At first, a proxy may have this many connections that have not yet authenticated.
 
 _logger = structlog.get_logger()
 
@@ -93,7 +95,10 @@ class WorkerPool:
 
     def start_listening(self, listener: socket.socket, settings: ListenerSettings) -> Callable[[], int]:
         self._listener, self._settings, self._is_listening = listener, settings, True
-        duration_s = CONNECTION_DURATION_S + (0 if settings.certificate is None else _HANDSHAKE_DURATION_S)
+        duration_s = CONNECTION_DURATION_S
+        if settings.certificate is not None:
+            handshakes_per_s = self.max_process_count * _PROCESS_HANDSHAKES_PER_S or _LOCAL_HANDSHAKES_PER_S
+            duration_s = max(duration_s, _MAX_UNAUTHENTICATED_SHARE / handshakes_per_s)
         budget = CpuBudget(_MAX_UNAUTHENTICATED_SHARE)
         self._accepted = ConnectionQueue(budget, duration_s, self._start_connection, _CLIENT_CREDIT_COUNT)
         listener.setblocking(False)
@@ -142,7 +147,11 @@ class WorkerPool:
 
     def record_authentication(self, connection_id: int) -> None:
         if (transport := self._unauthenticated_transports.pop(connection_id, None)) is not None:
-            self._loop.call_soon(self._accepted.refund_connection, transport.get_extra_info("peername"))
+            self._loop.call_soon(self._refund_viewer, transport.get_extra_info("peername"))
+
+    def _refund_viewer(self, address: object) -> None:
+        for _ in range(2):  # A browser's CORS preflight has no token, and a proxy gives it a connection of its own.
+            self._accepted.refund_connection(address)
 
     def _record_local_read(self, duration_s: float) -> None:
         self._local_read_budget.record_work(duration_s)
