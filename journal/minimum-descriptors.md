@@ -4,7 +4,8 @@ A new variable stream gets a guessed descriptor, so that its links are ready for
 streams: at their start ([VT1](bugs/VT1-first-estimate-ends-stream.md)), and at every reconnection ([FA3](bugs/FA3-reconnection-ends-unchanged-streams.md)).
 
 Each publisher now has two instances of the same meter. The first has a prior, and sizes the links wherever they can grow. The *minimum meter* starts
-from what is known, the declaration or the plan's measurement, and rises only by measurement. The planner uses it only to avoid ending a served pair.
+from what is known, the declaration or the plan's measurement, and rises only by measurement. The planner uses it only to avoid ending a served pair,
+also one that a fault has moved to a thinner path.
 
 | option | why not |
 | --- | --- |

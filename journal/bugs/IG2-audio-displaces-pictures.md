@@ -9,14 +9,14 @@ stall of the main. A stream that began inside a GOP took over 1.8 s before its f
 program.
 
 **Fix.** The channel decides, in `ChannelInput.classify_segment`. While any publisher has recently sent motion video, only decodable
-pictures count, and the existing rules of takeover follow from that. Origins report `has_video`, and the planner takes audio for stalled
-while the other origin has pictures. An inactive origin does not offer a publisher whose video has stopped.
+pictures count, and the existing rules of takeover follow from that. Origins report `has_video` to the planner and to each other, and audio
+counts as stalled while the other origin has pictures.
 
-Judging by the PMT was rejected: radio encoders list video that they never send, and encoders without input can omit it.
+Judging only by the PMT was rejected: radio encoders list video that they never send, and encoders without input can omit it. The first
+version had two regressions, which a second tester found. An inactive origin never offered a publisher whose video had stopped, so the audio
+had no failover (RC2). And a backup's slate displaced radio with slides (RC4); a published radio stream now always counts.
 
-**Cost.** One report field. A backup *origin* whose encoder has never had video cannot tell television from radio, so it still takes over at
-a stall. It yields 1.2 s after the pictures return, with a second gap marker. Declining that failover would end the streams after 1.6 s
-instead. Where a channel has a standby, a change from television to radio omits up to 5 s of audio.
+**Cost.** One report field, and a changed message between origins. Where a channel has a standby, a change from television to radio omits up
+to 5 s of audio. An encoder that is active from its start and lists no video is taken for radio.
 
-**Test.** `tests/node/ingest/test_television_takeover.py`, and `test_origin_without_pictures_yields_to_one_with_pictures` in
-`tests/planning/test_origin_failover.py`
+**Test.** `tests/node/ingest/test_television_takeover.py`, and the tests of pictures in `tests/planning/test_origin_failover.py`

@@ -30,3 +30,12 @@ def test_adopted_guess_yields_to_the_measured_growth_of_another_channel():
     assert driver.plan.get_descriptor(0) == GUESS
     driver.engine.set_descriptors({1: Descriptor(3500.0, 300.0, 50.0)})
     assert (driver.settle().served_pairs, driver.plan.get_descriptor(0)) == (PAIRS, MINIMUM)
+
+
+def test_stream_that_a_cut_interrupts_gets_its_minimum_on_a_thinner_path():
+    trunks = [create_trunk(0, 1), create_trunk(0, 2, capacity_mbps=2), create_trunk(2, 1)]
+    driver = EngineDriver(create_topology([1, 1], trunks), [(0, 1)])
+    driver.engine.set_descriptors({0: GUESS}, {0: MINIMUM})
+    driver.settle()
+    driver.engine.set_lost(frozenset(), frozenset([(0, 1)]))
+    assert (driver.settle().served_pairs, driver.plan.get_descriptor(0)) == ({(0, 1)}, MINIMUM)

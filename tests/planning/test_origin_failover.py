@@ -65,6 +65,15 @@ def test_origin_without_pictures_yields_to_one_with_pictures(driver, main_has_vi
     assert get_roots(driver, 0) == {expected}
 
 
+def test_stalled_television_changes_to_audio_only_when_its_origin_is_lost(driver: EngineDriver) -> None:
+    report_publishers(driver, BACKUP, [0], has_video={0: False})
+    report_publishers(driver, ORIGIN, [1], stalled_channels=(0,), has_video={0: True})
+    driver.settle()
+    assert driver.plan.get_active_origin(0) == ORIGIN
+    driver.engine.set_lost(frozenset([ORIGIN]), frozenset())
+    assert get_roots(driver, 0) == {BACKUP}
+
+
 def test_radio_fails_over_without_pictures(driver: EngineDriver) -> None:
     report_publishers(driver, BACKUP, [0], has_video={0: False})
     report_publishers(driver, ORIGIN, [1], stalled_channels=(0,), has_video={0: False})

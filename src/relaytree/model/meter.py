@@ -81,9 +81,9 @@ _VARIABLE_COUNT_DECAY, _MIN_VARIABLE_COUNT = 0.25, -3.0
     _VARIANCE_SUM,
     _BURST_POWER_SUM,
     _PRIOR_KBPS,
-    _PRIOR_BURST_RATIO,
-    _PRIOR_MIN_BURST_KBIT,
-    _PRIOR_DEVIATION_RATIO,
+    _PRIOR_BURST_KBIT,
+    _PRIOR_DEVIATION_KBPS,
+    _IS_MINIMUM,
     _PEAK_BACKLOG_KBIT,
     _OUTLIER_TIMEOUT_S,
     _SURPLUS_TIMEOUT_S,
@@ -117,9 +117,8 @@ def create_meter(
     if descriptor.deviation_kbps:
         _set_prior(meter, descriptor)
     else:
-        mean_kbps = declared.mean_kbps
-        _set_prior(meter, Descriptor(mean_kbps, _PRIOR_BURST_S * mean_kbps, _PRIOR_VARIATION * mean_kbps))
-        meter[_PRIOR_MIN_BURST_KBIT] = declared.burst_kbit
+        mean_kbps, burst_kbit = declared.mean_kbps, max(_PRIOR_BURST_S * declared.mean_kbps, declared.burst_kbit)
+        _set_prior(meter, Descriptor(mean_kbps, burst_kbit, _PRIOR_VARIATION * mean_kbps))
     # The offset keeps the pictures of common frame rates off the boundaries of the bins.
     meter[_PRIOR_S], meter[_BIN_ELAPSED_S] = _PRIOR_WEIGHT_S, 0.001
     return meter
@@ -129,7 +128,7 @@ def create_minimum_meter(channel: Channel, descriptor: Descriptor, declared: Des
     """Return a meter that rises above `descriptor` only by measurement. A measured one counts as a long history."""
     meter = create_meter(channel, descriptor, declared)
     _set_prior(meter, descriptor)
-    meter[_PRIOR_MIN_BURST_KBIT] = 0.0
+    meter[_IS_MINIMUM] = 1.0
     if descriptor != (declared or compute_declared_descriptor(channel)):
         meter[_VARIABLE_COUNT], meter[HAS_EXCEEDED_DECLARATION] = _VARIABLE_PICTURE_COUNT, 1.0
         meter[_PRIOR_S], meter[_WEIGHT_S], meter[_BIN_INDEX] = 0.0, _TIME_CONSTANT_S, _SETTLED_BIN_INDEX
@@ -143,8 +142,7 @@ def create_minimum_meter(channel: Channel, descriptor: Descriptor, declared: Des
 
 def _set_prior(meter: list[float], prior: Descriptor) -> None:
     meter[_PRIOR_KBPS] = meter[_RECENT_KBPS] = prior.mean_kbps
-    meter[_PRIOR_BURST_RATIO] = prior.burst_kbit / prior.mean_kbps
-    meter[_PRIOR_DEVIATION_RATIO] = prior.deviation_kbps / prior.mean_kbps
+    meter[_PRIOR_BURST_KBIT], meter[_PRIOR_DEVIATION_KBPS] = prior.burst_kbit, prior.deviation_kbps
 
 
 def get_descriptor(meter: Sequence[float]) -> Descriptor:
@@ -224,7 +222,11 @@ def record_frame(meter: MutableSequence[float], size_kbit: float, interval_s: fl
             if meter[_STEP_BINS] == _STEP_BIN_COUNT:
                 meter[_PRIOR_KBPS], meter[_PRIOR_S], meter[_STEP_BINS] = meter[_RECENT_KBPS], _PRIOR_WEIGHT_S, 0.0
                 meter[_WEIGHT_S] = meter[_RATE_SUM] = meter[_VARIANCE_SUM] = meter[_BURST_POWER_SUM] = 0.0
-                min_change = _SETTLING_FRACTION
+                meter[_PRIOR_BURST_KBIT] = max(_PRIOR_BURST_S * meter[_RECENT_KBPS], declared_burst_kbit)
+                meter[_PRIOR_DEVIATION_KBPS], min_change = _PRIOR_VARIATION * meter[_RECENT_KBPS], _SETTLING_FRACTION
+                if meter[_IS_MINIMUM]:
+                    meter[_PRIOR_BURST_KBIT] = min(meter[_PRIOR_BURST_KBIT], meter[BURST_KBIT])
+                    meter[_PRIOR_DEVIATION_KBPS] = min(meter[_PRIOR_DEVIATION_KBPS], meter[DEVIATION_KBPS])
         meter[_WINDOW_KBIT] -= meter[_FIRST_BIN + bin_index % _BIN_COUNT]
         meter[_FIRST_BIN + bin_index % _BIN_COUNT] = meter[_BIN_PEAK_KBIT] = 0.0
         if bin_index % _FALL_BIN_COUNT == 0 and bin_index >= _REFRESH_BIN_COUNT:
@@ -238,8 +240,7 @@ def record_frame(meter: MutableSequence[float], size_kbit: float, interval_s: fl
     mean_kbps, burst_kbit, deviation_kbps = declared_kbps, declared_burst_kbit, 0.0
     if is_variable:
         prior_kbps, prior_s, weight_s = meter[_PRIOR_KBPS], meter[_PRIOR_S], meter[_PRIOR_S] + meter[_WEIGHT_S]
-        prior_burst_power = max(meter[_PRIOR_BURST_RATIO] * prior_kbps, meter[_PRIOR_MIN_BURST_KBIT]) ** 4
-        prior_variance = (meter[_PRIOR_DEVIATION_RATIO] * prior_kbps) ** 2
+        prior_burst_power, prior_variance = meter[_PRIOR_BURST_KBIT] ** 4, meter[_PRIOR_DEVIATION_KBPS] ** 2
         mean_kbps = max((meter[_RATE_SUM] + prior_s * prior_kbps) / weight_s, 1.0)
         burst_kbit = ((_BURST_FACTOR**4 * meter[_BURST_POWER_SUM] + prior_s * prior_burst_power) / weight_s + 1) ** 0.25
         deviation_kbps = math.sqrt((meter[_VARIANCE_SUM] + prior_s * prior_variance) / weight_s)

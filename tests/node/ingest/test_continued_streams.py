@@ -83,3 +83,15 @@ def test_publisher_that_stands_by_requires_no_more_than_the_plan():
     assert (
         compute_rate_kbps(meter.descriptor.minimum) <= compute_rate_kbps(planned) < compute_rate_kbps(meter.descriptor)
     )
+
+
+@pytest.mark.parametrize("quiet_duration_s", range(4, 64, 8))
+def test_return_of_the_program_after_a_reconnection_in_a_still_picture_requires_no_more_than_without(quiet_duration_s):
+    def get_frame(index):
+        size_bytes, is_keyframe = get_program_frame(index)
+        return size_bytes / (60 if 25 * 60 <= index < 25 * (100 + quiet_duration_s) else 1), is_keyframe
+
+    get_program_frame = create_steady_stream(1)
+    uninterrupted = measure_stream(DECLARED, 240, get_frame)
+    continued = measure_stream(uninterrupted[2500], 140, get_frame, 2500)
+    assert max(map(compute_rate_kbps, continued)) < 1.2 * max(map(compute_rate_kbps, uninterrupted))

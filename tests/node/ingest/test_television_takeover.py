@@ -28,13 +28,13 @@ class Encoders:
     def get_time_s(self):
         return self._index / FPS
 
-    def connect_encoder(self, role, video_end_s=math.inf, tables=TABLES):
+    def connect_encoder(self, role, video_end_s=math.inf, tables=TABLES, picture_step=1):
         """Keyframes are at even seconds, whenever it connects."""
         meter = StreamMeter(self.channel, compute_declared_descriptor(self.channel))
         publisher = self.input.publishers[role] = Publication(self.input, role, meter, True)
         timer = SimpleNamespace(add_deadline=lambda _parser: math.inf)
         parser = TransportStreamBodyParser(publisher, TransportStreamSegmenter(self.get_time_s), timer)
-        self._encoders[role] = parser, video_end_s, tables
+        self._encoders[role] = parser, video_end_s, tables, picture_step
         self.input.update_state(self.get_time_s())
 
     def run_until(self, end_time_s, stalled_role=None):
@@ -44,9 +44,11 @@ class Encoders:
             picture = create_timed_picture(now_s)
             if self._index % (2 * FPS):
                 picture = create_packet(VIDEO_PID, picture[4:18] + b"\0\0\1\x41\x9a", True)
-            for role, (parser, video_end_s, tables) in self._encoders.items():
+            for role, (parser, video_end_s, tables, picture_step) in self._encoders.items():
                 if role != stalled_role:
-                    parser.receive_chunk(tables + picture * (now_s < video_end_s) + AUDIO)
+                    parser.receive_chunk(
+                        tables + picture * (now_s < video_end_s and self._index % picture_step == 0) + AUDIO
+                    )
                     parser.close_segment()
             self.input.update_state(now_s)
             roles |= {role for role, publisher in self.input.publishers.items() if self.input.is_published(publisher)}
@@ -103,9 +105,18 @@ async def test_radio_changes_to_its_backup(encoders, tables):
     assert encoders.run_until(20) == {"backup"}
 
 
-@pytest.mark.parametrize(("video_end_s", "is_offered"), [(math.inf, True), (2, False), (0, True)])
-async def test_inactive_origin_does_not_offer_a_stopped_video(monkeypatch, video_end_s, is_offered):
+@pytest.mark.parametrize(("video_end_s", "has_video"), [(math.inf, True), (2, False), (0, False)])
+async def test_inactive_origin_offers_its_publisher_and_tells_whether_it_has_video(monkeypatch, video_end_s, has_video):
     encoders = Encoders(monkeypatch, OTHER_NODE)
     encoders.connect_encoder("main", video_end_s)
     encoders.run_until(9)
-    assert encoders.data_plane.is_flowing == is_offered
+    assert encoders.data_plane.is_flowing and encoders.input.get_video_state(9) is has_video
+
+
+@pytest.mark.parametrize("arguments", [(0, RADIO_TABLES), (math.inf, TABLES, 2 * FPS), (math.inf, TABLES, 10 * FPS)])
+async def test_backup_with_a_slate_does_not_displace_radio(encoders, arguments):
+    encoders.connect_encoder("main", *arguments)
+    encoders.run_until(3)
+    assert encoders.input.get_video_state(3) is None
+    encoders.connect_encoder("backup")
+    assert encoders.run_until(30) == {"main"}

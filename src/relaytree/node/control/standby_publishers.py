@@ -1,19 +1,23 @@
 """Tells a channel's active origin whether a publisher stands by at its other origin. It needs no planner.
 
 A silent channel is idle if none does. Otherwise it waits for a failover, and its streams must end if that is late.
+A publisher without pictures does not stand by for television, because the planner does not change to it.
 """
 
 import asyncio
-from collections.abc import Set
+import time
+from collections.abc import Callable, Set
 from typing import Protocol
 
 import msgspec
 
+from relaytree.model.control_messages import REPORT_INTERVAL_S
 from relaytree.model.node_plan import NodePlan
 from relaytree.node.control.peers import PeerConnection, PeerService, StandbyRequest
 from relaytree.node.timing import KEEPALIVE_INTERVAL_S, MAX_RETRY_DELAY_S, PARENT_TIMEOUT_S
 
-_channels_decoder = msgspec.msgpack.Decoder(frozenset[int])
+_channels_decoder = msgspec.msgpack.Decoder(dict[int, bool | None])  # With their entries of `NodeReport.has_video`.
+_REPORT_DELAY_S = 2 * REPORT_INTERVAL_S  # Until the planner knows that a channel's pictures have stopped.
 
 
 class OriginNode(Protocol):
@@ -28,8 +32,10 @@ class OriginNode(Protocol):
 
 
 class StandbyPublishers:
-    def __init__(self, node: OriginNode, peers: PeerService) -> None:
-        self._node, self._peers = node, peers
+    def __init__(
+        self, node: OriginNode, peers: PeerService, get_video_states: Callable[[float], dict[int, bool]]
+    ) -> None:
+        self._node, self._peers, self._get_video_states = node, peers, get_video_states
         peers.handlers[StandbyRequest] = self._send_channels
 
     async def run(self) -> None:
@@ -73,13 +79,18 @@ class StandbyPublishers:
         try:
             while True:
                 async with asyncio.timeout(PARENT_TIMEOUT_S):
-                    self._node.set_standby_channels(origin, await connection.receive_message(_channels_decoder))
+                    states = await connection.receive_message(_channels_decoder)
+                own_states = self._get_video_states(time.monotonic() - _REPORT_DELAY_S)
+                channels = {index for index, state in states.items() if state is not False or not own_states.get(index)}
+                self._node.set_standby_channels(origin, channels)
         finally:
             connection.close()
 
     async def _send_channels(self, connection: PeerConnection, request: StandbyRequest) -> None:
         plan = self._node.plan
         while not connection.streams.writer.transport.get_write_buffer_size():
-            channels = self._node.get_standby_channels()
-            connection.send_message([each for each in channels if plan.get_assignment(each).node == request.origin])
+            channels, states = self._node.get_standby_channels(), self._get_video_states(time.monotonic())
+            connection.send_message(
+                {each: states.get(each) for each in channels if plan.get_assignment(each).node == request.origin}
+            )
             await asyncio.sleep(KEEPALIVE_INTERVAL_S)

@@ -75,9 +75,9 @@ class FrameIntervalEstimator:
 
 class Publisher:
     __slots__ = (
-        "_retention_end_bytes", "flow_start_s", "frame_count", "frame_intervals", "frame_time_s", "has_motion_video",
-        "is_standing_by", "is_transport_stream", "keyframe_intervals_s", "keyframe_time_s", "meter", "retained_frames",
-        "role", "size_bytes", "source",
+        "_retention_end_bytes", "flow_start_s", "frame_count", "frame_intervals", "frame_time_s", "is_standing_by",
+        "is_transport_stream", "keyframe_intervals_s", "keyframe_time_s", "meter", "retained_frames", "role",
+        "size_bytes", "source",
     )  # fmt: skip
 
     def __init__(self, role: Role, meter: StreamMeter, is_transport_stream: bool, now_s: float) -> None:
@@ -89,7 +89,6 @@ class Publisher:
         self.frame_intervals = FrameIntervalEstimator()
         self.keyframe_time_s = -math.inf
         self.keyframe_intervals_s = deque[float](maxlen=_INTERVAL_SAMPLE_COUNT)
-        self.has_motion_video = False  # As of its latest picture.
         self.is_standing_by = False  # Until its next published frame.
         self.retained_frames: list[Frame] = []
         self._retention_end_bytes = 0
@@ -118,6 +117,7 @@ class ChannelInput:
         self._descriptor = data_plane.plan.get_descriptor(channel)
         self._declared_interval_s = 1 / data_plane.plan.directory.channels[channel].fps
         self._release_time_s = math.inf
+        self._is_radio = False  # Of the published stream.
         self._television_end_s = -math.inf  # Until then a publisher's motion video makes the channel television.
         # As of the latest publisher. A new declaration describes the next stream better than that one's measurement.
         self._declared_descriptor = compute_declared_descriptor(data_plane.plan.directory.channels[channel])
@@ -132,25 +132,27 @@ class ChannelInput:
         return publisher.frame_count > 0 and now_s < publisher.frame_time_s + self._get_silence_timeout_s(publisher)
 
     def classify_segment(self, publisher: Publisher, segment: Segment, now_s: float) -> bool:
-        """Return whether `segment` counts. Where television has another publisher, only a decodable picture does."""
-        if segment.has_picture:
-            publisher.has_motion_video = segment.is_motion_video
-            if segment.is_motion_video:
-                self._television_end_s = now_s + SILENCE_TIMEOUT_S
+        """Return whether `segment` counts. Where television has another publisher, only a decodable picture does.
+
+        A published radio stream is complete, so a backup's video, such as a slate, does not make it television.
+        """
+        if publisher is self._selected:
+            self._is_radio = segment.is_radio and self._data_plane.plan.can_publish(self._channel)
+        if segment.is_motion_video:
+            self._television_end_s = now_s + SILENCE_TIMEOUT_S
+        if segment.has_picture or now_s >= self._television_end_s or not segment.has_media:
+            return segment.has_media
+        if self._is_radio and publisher is self._selected:
             return True
-        plan = self._data_plane.plan
-        if not segment.has_media or (publisher.has_motion_video and not plan.can_publish(self._channel)):
-            return False
-        if now_s >= self._television_end_s:
-            return True
-        has_backup_origin = plan.directory.channels[self._channel].backup_origin is not None
+        has_backup_origin = self._data_plane.plan.directory.channels[self._channel].backup_origin is not None
         return not has_backup_origin and all(other is publisher for other in self.publishers.values())
 
     def get_video_state(self, now_s: float) -> bool | None:
-        """Return the channel's entry of `NodeReport.has_video`. Records do not tell what they contain."""
+        """Return the channel's entry of `NodeReport.has_video`. Records and published radio have none."""
         if now_s < self._television_end_s:
             return True
-        return False if all(publisher.is_transport_stream for publisher in self.publishers.values()) else None
+        is_transport_stream = {publisher.is_transport_stream for publisher in self.publishers.values()} == {True}
+        return False if is_transport_stream and not self._is_radio else None
 
     def is_keyframeless(self, now_s: float) -> bool:
         """Return whether the channel belongs in `NodeReport.keyframeless_channels`."""

@@ -61,6 +61,7 @@ class Segment(msgspec.Struct, frozen=True, gc=False):
     clock_reference_s: float | None  # The last PCR in `payload`.
     has_picture: bool = False  # Of the reference video, from its first keyframe on.
     is_motion_video: bool = False  # That picture is no slide.
+    is_radio: bool = False  # The stream lacks no video: it lists none and has had none, or its pictures are slides.
 
 
 class TransportStreamSegmenter:
@@ -79,6 +80,7 @@ class TransportStreamSegmenter:
         self._table_deadline_s = math.inf
         self._reference: Stream | None = None  # Of the latest picture.
         self._is_motion_video, self._keyframe_time_s = False, -math.inf
+        self._had_motion_video = False  # As of the latest picture of a video.
         self._decoding_time_s: float | None = None
         self._clock_pid: int | None = None  # The first with a PCR. Other programs have other clocks.
         self._clock_reference_s: float | None = None
@@ -251,6 +253,7 @@ class TransportStreamSegmenter:
         else:
             interval_s = abs(self._decoding_time_s - previous_time_s)
             self._is_motion_video = stream.is_video and interval_s <= _MAX_MOTION_INTERVAL_S
+        self._had_motion_video = self._is_motion_video if stream.is_video else self._had_motion_video
         self._is_keyframe, self._is_picture_start = is_keyframe, True
         if is_keyframe:
             self._keyframe_time_s = now_s
@@ -279,6 +282,9 @@ class TransportStreamSegmenter:
             self._replace_packets(b"".join(self._parts)[: -len(tables)])
             return tables
         return b"".join(table.repeat_section(section.data) for table, section in self._programs.get_sections(stream))
+
+    def _lists_video(self) -> bool:
+        return any(stream.is_video for stream in self._programs.media_streams)
 
     def _has_picture(self, payload: bytes) -> bool:
         if (video := self._reference) is None or not self._has_keyframe_by_pid.get(video.pid):
@@ -315,6 +321,7 @@ class TransportStreamSegmenter:
                 self._clock_reference_s,
                 has_picture,
                 has_picture and self._is_motion_video,
+                not self._had_motion_video and (self._has_started or not self._lists_video()),
             )
             self._segments.append(segment)
         self._parts, self._size_bytes, self._clock_reference_s = [], 0, None

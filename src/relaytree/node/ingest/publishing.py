@@ -105,16 +105,14 @@ class PublishingService:
     def schedule_switchover(self, channel: int, lead_s: float) -> bool:
         return channel in self._inputs and self._inputs[channel].schedule_switchover(lead_s, time.monotonic())
 
+    def get_video_states(self, time_s: float) -> dict[int, bool]:
+        """Return `NodeReport.has_video`, in which the motion video that was recent at `time_s` counts."""
+        states = ((channel, each.get_video_state(time_s)) for channel, each in self._list_redundant_inputs())
+        return {channel: state for channel, state in states if state is not None}
+
     def complete_report(self, report: NodeReport) -> None:
-        channels, now_s = self._data_plane.plan.directory.channels, time.monotonic()
-        inputs = {
-            channel: self._inputs[channel]
-            for channel, _ in self.publications
-            if channels[channel].backup_origin is not None
-        }
-        states = {channel: channel_input.get_video_state(now_s) for channel, channel_input in inputs.items()}
-        report.has_video = {channel: state for channel, state in states.items() if state is not None}
-        report.keyframeless_channels = tuple(channel for channel in inputs if inputs[channel].is_keyframeless(now_s))
+        report.has_video, inputs = self.get_video_states(now_s := time.monotonic()), self._list_redundant_inputs()
+        report.keyframeless_channels = tuple(channel for channel, each in inputs if each.is_keyframeless(now_s))
         report.input_health = self.monitor.encode_report()
 
     def describe_publishers(self, role: Role) -> dict[str, dict[str, object]]:
@@ -228,6 +226,10 @@ class PublishingService:
         plan, versions = self._data_plane.plan, self._table_versions.setdefault(channel, TableVersions())
         versions.offset = VERSION_COUNT // 2 if plan.index == plan.directory.channels[channel].backup_origin else 0
         return TransportStreamSegmenter(time.monotonic, versions)
+
+    def _list_redundant_inputs(self) -> list[tuple[int, ChannelInput]]:
+        channels = self._data_plane.plan.directory.channels
+        return [item for item in self._inputs.items() if channels[item[0]].backup_origin is not None]
 
     def _get_input_state(self, channel: int, role: Role) -> InputState | None:
         if (publication := self.publications.get((channel, role))) is None:

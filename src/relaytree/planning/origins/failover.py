@@ -69,7 +69,7 @@ def _classify_publishers(
 ) -> tuple[dict[int, frozenset[int]], dict[int, frozenset[int]]]:
     """Return each origin's published and stalled channels. Audio is stalled while the other origin has pictures."""
     video_channels = {
-        index for report in reports.values() for index in report.published_channels if report.has_video.get(index)
+        index for report in reports.values() for index, has_video in report.has_video.items() if has_video
     }
     published_channels, stalled_channels = {}, {}
     for node, report in reports.items():
@@ -379,6 +379,8 @@ class OriginFailover:
         may_resume = False
         if report is not None and _is_report_current(report, inputs.plan):
             has_publisher = index in self._published_channels[node]
+            if not has_publisher and current.node in inputs.lost_nodes and report.has_video.get(index) is False:
+                has_publisher = index in report.published_channels  # The pictures are lost with the active origin.
             may_resume = has_publisher or index in self._stalled_channels[node]
             may_resume &= not (is_lost and _is_loss_final(inputs, index, node))
             if report.epoch >= current.epoch:

@@ -9,6 +9,7 @@ from relaytree.model.plan import Plan
 from relaytree.model.sizing import PEAK_DEVIATION_COUNT, Descriptor, compute_declared_descriptor
 from relaytree.model.topology import Topology
 from relaytree.planning.demand.demand import Demand
+from relaytree.planning.routing.refusals import find_unserved_pairs
 from relaytree.planning.routing.router import Router
 from relaytree.planning.routing.tree_editor import TreeEditor
 from relaytree.planning.tables.floors import hold_floors, release_floors
@@ -18,6 +19,8 @@ from relaytree.planning.tables.state import (
     ACTIVE,
     LINK_COUNT,
     REQUESTED,
+    WAITING,
+    WATCHED,
     Indexes,
     Record,
     Records,
@@ -52,7 +55,7 @@ class ChannelDescriptors:
         self.adopted = adopted  # Replaced, never modified, because plans share it.
         self.pending: dict[int, Descriptor] = {}
         self._minimums: dict[int, Descriptor] = {}  # From `NodeReport.minimum_descriptors`.
-        self._unserved_counts: dict[int, int] = {}  # By channel, after its latest trial of the declared descriptor.
+        self._unserved_counts: dict[int, int] = {}  # By channel, after its latest trial of the minimum descriptor.
 
     def forget_minimums(self, channels: Set[int]) -> None:
         self._minimums = {channel: each for channel, each in self._minimums.items() if channel not in channels}
@@ -112,9 +115,15 @@ class ChannelDescriptors:
         return self.adopted.get(channel) or compute_declared_descriptor(self._network.topology.channels[channel])
 
     def restore_declarations(self, is_retry_due: bool) -> None:
-        """Return each conforming channel to its declared descriptor if that serves more of its pairs."""
-        network = self._network
-        channels = np.array(sorted(key for key, each in self._minimums.items() if not each.deviation_kbps), np.intp)
+        """Give a channel its minimum descriptor if that serves more of its pairs.
+
+        For waiting pairs only, that must be the declared one. Otherwise the first busy scene would end them.
+        """
+        network, channels = self._network, np.array(sorted(self._minimums), np.intp)
+        pairs = find_unserved_pairs(network, channels, WATCHED)
+        interrupted_channels = pairs[0][network.state.flags[pairs] & WAITING == 0]
+        conforming_channels = [channel for channel, each in self._minimums.items() if not each.deviation_kbps]
+        channels = np.union1d(interrupted_channels, np.array(conforming_channels, np.intp))
         records = network.state.channels[channels]
         counts = dict(
             zip(channels.tolist(), (records["unserved_count"] * (records["variance"] > 0)).tolist(), strict=True)
