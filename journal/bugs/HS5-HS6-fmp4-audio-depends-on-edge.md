@@ -12,6 +12,9 @@ That segment also had to begin with a keyframe and to have the same discontinuit
 which enters the name. The audio track derives from the stamp alone, and the video track from any keyframe with the same parameter sets.
 The first segment of a timeline precedes its first audio frame, so its later parts supply the header.
 
+The first version failed every part of ffmpeg's AAC with 5.1(side), whose layout is only in its first frame (RE2, found by a second tester, a model).
+Each fragment's filter now gets the stamped header first, and a header without its layout starts no track.
+
 | rejected option | reason |
 | --- | --- |
 | the edge hashes each segment's audio | A playlist lists parts before their segment has audio, and a cold edge lists segments before it has their media. |
@@ -19,7 +22,8 @@ The first segment of a timeline precedes its first audio frame, so its later par
 | a whole audio frame in the stamp | 7 kbit/s for AC-3 of 448 kbit/s, on every link. |
 | PyAV's `add_mux_stream` | It writes a channel count of 0. |
 
-**Cost.** Up to 56 bytes in each segment's stamp, whose format has changed. Late audio, and AAC in a new format, are missing from fMP4
+**Cost.** The origin takes 3.3 µs instead of 2.1 µs for a picture, and a conversion 0.58 ms instead of 0.51 ms for a part of 3 Mbit/s (the median of three alternating runs).
+Up to 56 bytes in each segment's stamp, whose format has changed. Late audio, and AAC in a new format, are missing from fMP4
 until the next segment. The `dec3` box describes only the independent substream of E-AC-3.
 
 **Test.** In `tests/node/output/hls/test_fmp4.py`: `test_edges_that_join_at_any_time_serve_the_same_bytes` and

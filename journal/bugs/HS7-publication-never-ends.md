@@ -8,11 +8,12 @@ earlier (HS10). A waiting `index.m3u8` was answered after 30 s, with `no_keyfram
 **Cause.** Only the next stamp closed a part, and a keepalive counted as progress even without a publisher.
 
 **Fix.** A keepalive without a publisher closes the segment, with the same parts that a later discontinuity would give it. The origin begins a
-new segment if the same publisher resumes. A session starts only with three segments of the present publication, and a playlist
-omits one that ended over 15 s before the next. `EXT-X-ENDLIST` was rejected, because players would not survive an encoder's restart.
+new segment if the same publisher resumes. After an absence of two target durations, a session starts only with three new segments, and after 15 s the playlist
+omits the old ones. The first version did so after any absence. A second tester (a model) showed that this refused every session of a playout with one request for each short clip (RE3).
+ `EXT-X-ENDLIST` was rejected, because players would not survive an encoder's restart.
 
-**Cost.** After an encoder's restart, a new session waits for three segments at a warm edge too. ffmpeg exits after 15 s without a publisher.
+**Cost.** After a longer absence, a new session waits for three segments at a warm edge too. ffmpeg exits after 15 s without a publisher.
 
 **Test.** `test_last_pictures_of_a_publication_are_listed_and_its_playlist_then_expires` and `test_waiting_request_is_refused_when_the_publisher_leaves` in
 `tests/virtual_time/test_hls.py`; `test_end_of_a_publication_lists_the_same_last_pictures_as_a_later_discontinuity` and
-`test_publication_that_ended_long_ago_is_not_listed_with_the_next` in `tests/node/output/hls/test_segments.py`.
+`test_new_session_starts_with_an_ended_publication_only_after_a_reconnection` in `tests/node/output/hls/test_segments.py`.

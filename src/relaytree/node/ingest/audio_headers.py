@@ -11,6 +11,7 @@ from relaytree.node.stamps import NO_AUDIO_TRACK, AudioTrack
 
 _MIN_HEADER_BYTES = 7
 _MAX_HEADER_BYTES = 48  # With AAC's program_config_element, or the additional bit stream information of E-AC-3.
+_PADDED_HEADER_BYTES = 512  # That element ends with a comment of up to 255 bytes.
 _AAC_SAMPLE_RATES = (96000, 88200, 64000, 48000, 44100, 32000, 24000, 22050, 16000, 12000, 11025, 8000, 7350)
 _MPEG_SAMPLE_RATES, _AC3_SAMPLE_RATES = (44100, 48000, 32000), (48000, 44100, 32000)
 _MPEG_SYNC, _AC3_SYNC = re.compile(rb"\xff[\xe2-\xe5\xf2-\xf5\xfa-\xfd]"), re.compile(rb"\x0b\x77")
@@ -60,9 +61,16 @@ def parse_audio_header(header: bytes) -> AudioFormat | None:
 def pad_audio_header(header: bytes) -> bytes:
     """Return a stand-in for the frame that begins with the valid `header`. Only E-AC-3 needs the exact size."""
     if not _AC3_SYNC.match(header) or header[5] >> 3 <= 8:
-        return header.ljust(2 * _MAX_HEADER_BYTES, b"\0")
+        return header.ljust(_PADDED_HEADER_BYTES, b"\0")
     size_bytes = 2 * ((int.from_bytes(header[2:4]) & 0x7FF) + 1)
     return header.ljust(size_bytes, b"\0")[:size_bytes]
+
+
+def _lacks_channel_layout(header: bytes, audio_format: AudioFormat) -> bool:
+    """AAC with channel_configuration 0 needs a program_config_element, which ffmpeg puts only into its first frame."""
+    if audio_format.codec_name != "aac" or audio_format.configuration & 0x01C0:
+        return False
+    return int.from_bytes(header[7 if header[1] & 1 else 9 :][:1]) >> 5 != 5
 
 
 class AudioTracker:
@@ -73,6 +81,7 @@ class AudioTracker:
         self._track = NO_AUDIO_TRACK  # Of the open segment.
         self._header: bytes | None = None  # The first one with the stream's present format.
         self._format: AudioFormat | None = None  # Of `_header`.
+        self._former_header = b""  # The latest `_header`, also after a reset.
         self._sampled_format: AudioFormat | None = None  # Of the latest header.
         self._is_reset = self._is_sample_due = self._was_unknown = False
 
@@ -122,7 +131,11 @@ class AudioTracker:
         header = data[match.start() : match.start() + _MAX_HEADER_BYTES]
         if (audio_format := parse_audio_header(header)) is None:
             return
+        if _lacks_channel_layout(header, audio_format):
+            header = self._former_header
+            if parse_audio_header(header) != audio_format:
+                return
         is_confirmed = audio_format == self._sampled_format or (self._format is None and not match.start())
         if is_confirmed and audio_format != self._format:
-            self._header, self._format = header, audio_format
+            self._header, self._former_header, self._format = header, header, audio_format
         self._sampled_format, self._is_sample_due = audio_format, audio_format != self._format

@@ -275,3 +275,14 @@ def test_audio_is_listed_while_its_video_has_stopped(tmp_path):
             origin.publish(Picture(frame.decoding_time_s, frame.is_keyframe), times_s[-1], payload=frame.payload)
     segments = parse_playlist(record_edge(origin.frames[0]).playlists[-1][1]).segments
     assert sum(segment.duration or 0 for segment in segments) >= 8
+
+
+@pytest.mark.parametrize("has_first_frame", [True, False])
+def test_aac_whose_layout_is_only_in_its_first_frame_keeps_the_video(tmp_path, has_first_frame):
+    clip_path = sources.encode_clip(tmp_path / "clip.ts", 11, f"{sources.VIDEO_OPTIONS} -af pan=5.1(side)|c0=c0")
+    frames = sources.split_clip(clip_path)
+    clip_path.write_bytes(b"".join(frame.payload for frame in frames[0 if has_first_frame else 40 :]))
+    recording = record_edge(Origin().publish_clip(clip_path), playlist_name=PLAYLIST_NAME)
+    data = read_segment(recording, list(list_complete_segments(recording).values())[-1])
+    assert len(decode_frames(data, "v")) == 50
+    assert set(count_audio_channels(data)) == ({6} if has_first_frame else set())

@@ -247,17 +247,18 @@ def test_end_of_a_publication_lists_the_same_last_pictures_as_a_later_discontinu
     assert ended.is_startable
 
 
-def test_publication_that_ended_long_ago_is_not_listed_with_the_next():
+@pytest.mark.parametrize(("absence_s", "expected_start_index"), [(1, 0), (8, 150), (46, 150)])
+def test_new_session_starts_with_an_ended_publication_only_after_a_reconnection(absence_s, expected_start_index):
     origin, packager = Origin(), create_packager()
     for frame in origin.publish_all(list_pictures(14)):
         packager.write_frame(frame)
     packager.end_publication(0.0)
     old_names, origin.publishers[0] = list_media_names(read_playlist(packager)), object()
     for index, picture in enumerate(list_pictures(7)):
-        origin.publish(picture, 60 + index / 25)
+        origin.publish(picture, 14 + absence_s + index / 25)
         packager.write_frame(origin.frames[0][-1])
-        assert packager.is_startable == (index >= 150)
-    assert not set(old_names) & set(list_media_names(read_playlist(packager)))
+        assert packager.is_startable == (index >= expected_start_index)
+    assert set(old_names).isdisjoint(list_media_names(read_playlist(packager))) == (absence_s > 15)
 
 
 def test_former_origin_is_listed_until_the_player_has_its_last_segment():

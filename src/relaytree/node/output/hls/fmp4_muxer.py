@@ -61,7 +61,8 @@ class Muxer:
         if self._audio_format is not None:
             self._audio_template = av.open(io.BytesIO(), "w", format="null")
             self._audio = self._audio_template.add_stream(self._audio_format.codec_name, self._audio_format.sample_rate)
-            audio_samples = [_Sample(pad_audio_header(header), 0, 0, 1, True)]  # The muxer reads the configuration.
+            self._header_sample = _Sample(pad_audio_header(header), 0, 0, 1, True)
+            audio_samples = [self._header_sample]  # The muxer reads the configuration.
         elif self._video is None:
             raise ValueError(f"PID {pid} has no audio frame of AAC in ADTS, MP2, MP3, AC-3 or E-AC-3")
         self.initialization = self._mux_samples(video_samples, audio_samples, 1)[0]
@@ -175,6 +176,8 @@ class Muxer:
                 audio_packets = [_create_packet(audio, sample) for sample in audio_samples]
                 if self._audio_format.codec_name == "aac":
                     bitstream_filter = BitStreamFilterContext("aac_adtstoasc", "aac")
+                    if audio_samples[0] is not self._header_sample:  # Perhaps only that frame describes the channels.
+                        bitstream_filter.filter(_create_packet(audio, self._header_sample))
                     audio_packets = [result for packet in audio_packets for result in bitstream_filter.filter(packet)]
                 for packet in audio_packets:
                     packet.stream, packet.time_base = audio, _TIME_BASE

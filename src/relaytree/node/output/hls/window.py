@@ -19,6 +19,8 @@ LISTED_TARGET_COUNT = 4  # A playlist lists this many target durations.
 MAX_WINDOW_BYTES = 128 << 20
 _MAX_PART_BYTES = MAX_WINDOW_BYTES // 4
 _MAX_SKIPPED_SEGMENT_COUNT = LISTED_TARGET_COUNT
+# After a longer absence of the publisher, in target durations, no new session starts with the earlier segments.
+_MAX_RECONNECTION_TARGET_COUNT = 2
 _MIN_DURATION_US = 1000
 
 
@@ -115,8 +117,8 @@ class SegmentWindow:
         return self.position[0] - self.first_listed_index
 
     def count_live_segments(self) -> int:
-        """Return the number of complete listed segments of the present publication."""
-        return self.position[0] - max(self.first_listed_index, self._publication_start_index)
+        """Return the number of complete listed segments with which a new session may start."""
+        return 0 if self.is_closed else self.position[0] - max(self.first_listed_index, self._publication_start_index)
 
     def measure_silence_s(self, frame: Buffer) -> float:
         """Return the time from the latest stamped frame until `frame`, at the origin."""
@@ -165,6 +167,8 @@ class SegmentWindow:
         if stamp.segment_index > segment_index:
             segment.is_overdue |= not self.is_closed and self.measure_silence_s(frame) > self.target_duration_s
             self._add_missing_segments(stamp, is_continuous)
+        if self.is_closed and self.measure_silence_s(frame) > _MAX_RECONNECTION_TARGET_COUNT * self.target_duration_s:
+            self._publication_start_index = stamp.segment_index
         self.is_closed, self._stamp_time_us = False, _read_origin_time_us(frame)
         if not stamp.part_index:
             self._start_segment(frame, payload, stamp, was_decodable and is_next)
@@ -183,7 +187,6 @@ class SegmentWindow:
         if self._chunks is not None:
             self._close_part(self._estimate_open_duration_us())
         self.is_closed, self.segments[-1].is_overdue = True, silence_s > self.target_duration_s
-        self._publication_start_index = self.position[0]
         if not self.segments[-1].parts and len(self.segments) > 1:
             self.segments.pop()
 
