@@ -12,7 +12,7 @@ no such budget, because a kick-off looks like a flood until its requests arrive 
 | **Accept at once, and start connections in turn by address** | Chosen, with the three rules below. |
 
 - At an edge, an address may start 512 connections before they are charged. Each one that authenticates pays for two, and raises that credit, so a proxy is not limited.
-- Within an address, connections start in order. Once one has waited for 1 s, those younger than 0.1 s go first. That also admits a valid
+- Within an address, connections start in order. Once any has waited for 1 s, those younger than 0.25 s go first. That also admits a valid
   client behind the flood's own address, unless the flood opens connections faster than the budget without waiting for answers.
 - Unauthenticated connections hold at most half of the connection limit. Beyond it the oldest is closed.
 
@@ -30,4 +30,7 @@ With the growing credit, 1,100 viewers had a median of 1.22 s and a maximum of 2
 
 Charging each handshake to a fifth of one CPU allowed 167 connections a second, whatever the edge's size. An independent tester then starved a quarter of the valid joins behind a proxy with 250
 preflights or expired tokens a second (RE1). The fifth now covers only the relay process, and the handshake rate follows the workers. That script has no late join at 250 a second on two CPUs,
-or at 600 on four. The table's runs precede this change. After it, `edge-headers --tls` on two CPUs, which the flood shares, failed 1 of 8 joins.
+or at 600 on four. The table's runs precede this change. After it, `edge-headers --tls` on two CPUs, which the flood shares, failed 1 of 8 joins, and on four CPUs none.
+
+At first that order held only within an address. With 2,500 addresses above the budget, their turns formed one growing queue, and every new viewer waited in it (RE4).
+Overdue connections and debts now get only the budget that recent connections leave.

@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import random
 import socket
 import time
 
@@ -100,6 +101,35 @@ async def test_rate_of_unauthenticated_https_connections_follows_the_workers(cer
     """RE1: 250 a second, as from players with an expired token, starved the valid clients of their proxy."""
     async with serve_fake_node(FakeDataPlane("edge-1"), max_worker_count, certificate) as node:
         assert pool._MAX_UNAUTHENTICATED_SHARE / node.pool._accepted._duration_s > min_rate
+
+
+@pytest.mark.parametrize("credit_count", [0, 100])
+async def test_new_address_does_not_wait_behind_a_backlog_of_many_others(credit_count):
+    """RE4. At 20 connections a second, the backlog takes 45 s, and the debts of its first 400 take 20 s."""
+    started, now_s = [], time.monotonic()
+    with contextlib.closing(ConnectionQueue(CpuBudget(0.02), 0.001, started.append, credit_count)) as queue:
+        for index in range(900):
+            queue.add_connection(
+                AcceptedConnection(socket.socket(), (f"10.0.{index >> 8}.{index & 255}", 1), now_s - 2)
+            )
+        queue.add_connection(connection := AcceptedConnection(socket.socket(), ("192.0.2.1", 1), time.monotonic()))
+        await wait_until(lambda: connection in started, 10)
+    for connection in started:
+        connection.socket.close()
+
+
+async def test_every_connection_starts_and_every_debt_is_paid_after_an_overload():
+    started, generator, budget = [], random.Random(1), CpuBudget(1)
+    with contextlib.closing(ConnectionQueue(budget, 0.001, started.append, credit_count=3)) as queue:
+        for _ in range(800):
+            address, age_s = (f"10.0.0.{generator.randrange(20)}", 1), generator.choice((0, 0.5, 2))
+            queue.add_connection(AcceptedConnection(socket.socket(), address, time.monotonic() - age_s))
+            if generator.random() < 0.1:
+                queue.refund_connection(address)
+        await wait_until(budget.is_available)
+        assert len(set(started)) == len(started) == 800 and not queue._clients
+    for connection in started:
+        connection.socket.close()
 
 
 async def test_each_authentication_starts_two_waiting_connections():
