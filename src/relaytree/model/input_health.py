@@ -35,6 +35,7 @@ class InputHealth(msgspec.Struct, frozen=True, array_like=True):
     message: str  # Why the origin cannot listen, or has recently rejected a publisher.
     bitrate_kbps: int = 0
     counts: dict[str, int] = {}  # Since the origin's start, without zeros.
+    has_failed_url: bool = False  # The origin cannot listen, even if another publisher is connected.
 
 
 def decode_inputs(data: bytes) -> list[InputHealth]:

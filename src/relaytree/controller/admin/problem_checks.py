@@ -162,7 +162,7 @@ def _check_inputs(observations: Observations) -> Iterator[Finding]:
     for node, health in iterate_inputs(observations.plan, observations.reports):
         if health.recent_errors:
             inputs.setdefault((ProblemKind.SOURCE_ERRORS, health.channel), []).append((node, health))
-        if health.state == "failed":
+        if health.state == "failed" or health.has_failed_url:
             inputs.setdefault((ProblemKind.FAILED_INPUTS, health.channel), []).append((node, health))
     for (kind, channel), items in inputs.items():
         # Origins replace missing tables at each keyframe, so those errors alone harm no viewer.

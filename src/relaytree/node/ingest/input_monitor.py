@@ -72,6 +72,7 @@ class MonitoredInput:
             self.listener_error or (self._rejection if now_s < self._rejection_time_s + _MESSAGE_RETENTION_S else ""),
             0 if state == "absent" else round(bitrate_kbps),
             {name: count for name, count in self.counts.items() if name != "bytes"},
+            bool(self.listener_error),
         )
 
     def _add_counts(self, get_counts: GetCounts, now_s: float) -> None:

@@ -68,6 +68,13 @@ class PacketReader:
 
     def _synchronize(self, data: bytes, offset: int) -> int:
         """Return the offset of the next packet and set `_stride`, or return where the search continues."""
+        if (stride := self._lost_stride) and not self._skipped_bytes:  # A byte of the PID can imitate the sync bytes.
+            sync_bytes = data[offset + stride : offset + stride * (_CONFIRMATION_COUNT + 2) : stride]
+            if sync_bytes == _SYNC_BYTE * (_CONFIRMATION_COUNT + 1):
+                self._stride = stride
+                return offset + stride
+            if sync_bytes == _SYNC_BYTE * len(sync_bytes):
+                return offset
         if match := _PACKET_START_PATTERN.search(data, offset):
             # One wrong sync byte costs its packet. Any other distance means that the next one was wrong too.
             self.loss_count += self._lost_stride not in (None, self._skipped_bytes + match.start() - offset)

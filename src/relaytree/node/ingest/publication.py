@@ -34,10 +34,21 @@ _Frame = TypeVar("_Frame")
 class Publication(Publisher):
     """One publisher's request."""
 
-    __slots__ = ("_input", "_record_bucket", "_uncounted_count", "error", "first_frame_callback", "timeout")
+    __slots__ = (
+        "_input",
+        "_record_bucket",
+        "_uncounted_count",
+        "address",
+        "error",
+        "first_frame_callback",
+        "protocol",
+        "timeout",
+    )
 
     def __init__(self, channel_input: ChannelInput, role: Role, meter: StreamMeter, is_transport_stream: bool) -> None:
         super().__init__(role, meter, is_transport_stream, time.monotonic())
+        self.protocol: str | None = None
+        self.address: str | None = None
         self.error: HttpError | None = None
         self.timeout = asyncio.timeout(None)  # Expires when the publication is aborted.
         self.first_frame_callback: Callable[[], None] | None = None

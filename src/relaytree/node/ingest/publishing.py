@@ -175,7 +175,7 @@ class PublishingService:
         self._replacements[channel, role], replaced = publication, self.publications.get((channel, role))
         publication.first_frame_callback = partial(self._start_publication, channel, role)
         monitored, resources = self.monitor.get_input(channel, role), ExitStack()
-        monitored.protocol, monitored.sender = sender.protocol, sender.address
+        publication.protocol, publication.address = sender.protocol, sender.address
         resources.enter_context(monitored.track_counts(partial(_get_counts, publication, segmenter)))
         if sender.token is not None:
             resources.callback(start_task(self._check_token(sender.token, publication.abort)).cancel)
@@ -247,6 +247,8 @@ class PublishingService:
     def _start_publication(self, channel: int, role: Role) -> None:
         publication, channel_input = self._replacements.pop((channel, role)), self._inputs[channel]
         publication.first_frame_callback, publication.frame_time_s = None, time.monotonic()
+        monitored = self.monitor.get_input(channel, role)
+        monitored.protocol, monitored.sender = publication.protocol, publication.address
         if (replaced := self.publications.get((channel, role))) is not None:
             replaced.abort(_create_replaced_error(self._data_plane.plan.directory.channels[channel].name))
             if channel_input.is_published(replaced):

@@ -57,7 +57,7 @@ async def connect_caller(origin, address, stream_id="publish-token", query="", r
         await wait_until(has_new_sender, 20)
         await asyncio.sleep(0.5)  # The caller discards its input until it has noticed the connection.
         with open_sender(input_address) as sender:
-            send_stream.process = process
+            send_stream.process, send_stream.sender = process, sender
             yield send_stream
 
 

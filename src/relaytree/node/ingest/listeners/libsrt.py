@@ -19,6 +19,8 @@ _STATISTICS_SIZE, _DROP_COUNT_OFFSET = 4096, 68  # `SRT_TRACEBSTATS` grows with 
 _MAX_STREAM_ID_SIZE = 512
 _ADDRESS_SIZE = 28
 _BACKLOG = 8
+# A connection holds its rate times the caller's latency: at most 27 s of 25 Mbit/s. Packets are allocated on demand.
+_MAX_BUFFERED_COUNT = 65_536
 _MAX_EVENT_COUNT = 4096
 _ListenCallback = ctypes.CFUNCTYPE(
     ctypes.c_int, ctypes.c_void_p, ctypes.c_int, ctypes.c_int, ctypes.c_void_p, ctypes.c_char_p
@@ -27,6 +29,8 @@ _ListenCallback = ctypes.CFUNCTYPE(
 
 class Option(enum.IntEnum):
     IS_RECEIVE_BLOCKING = 2
+    FLOW_WINDOW_PACKET_COUNT = 4
+    RECEIVE_BUFFER_BYTES = 6
     UNREAD_PACKET_COUNT = 20
     PASSPHRASE = 26
     STREAM_ID = 46
@@ -60,6 +64,10 @@ class Library:
             listener = self._check_result(library.srt_create_socket())
             stack.callback(self.close_socket, listener)
             self.set_option(listener, Option.IS_RECEIVE_BLOCKING, bytes(ctypes.c_int(False)))
+            self.set_option(listener, Option.FLOW_WINDOW_PACKET_COUNT, bytes(ctypes.c_int(_MAX_BUFFERED_COUNT)))
+            self.set_option(
+                listener, Option.RECEIVE_BUFFER_BYTES, bytes(ctypes.c_int(_MAX_BUFFERED_COUNT * MAX_MESSAGE_SIZE))
+            )
             if udp_socket.family == socket.AF_INET6:
                 self.set_option(listener, Option.IS_IPV6_ONLY, bytes(ctypes.c_int(True)))
             self._check_result(library.srt_bind_acquire(listener, udp_socket.fileno()))

@@ -2,7 +2,7 @@
 
 import asyncio
 import time
-from contextlib import ExitStack
+from contextlib import ExitStack, suppress
 from typing import NamedTuple
 
 import structlog
@@ -66,6 +66,9 @@ class InputListeners:
     def _update_listeners(self) -> None:
         self._urls = {channel: url for channel, url in self._urls.items() if self._publishing.is_origin(channel)}
         self._update_time_s = time.monotonic() + _UPDATE_INTERVAL_S
+        self._inputs = {
+            channel: self._follow_url(item, self._urls.get(channel)) for channel, item in self._inputs.items()
+        }
         for channel in [channel for channel, item in self._inputs.items() if self._is_outdated(channel, item)]:
             self._inputs.pop(channel).resources.close()
         for channel, url in self._urls.items():
@@ -79,6 +82,19 @@ class InputListeners:
             self._reader = DatagramReader([listener.state for listener in udp_listeners])
         if self._timer is None and self._inputs:
             self._timer = self._loop.call_later(POLL_INTERVAL_S, self._poll_listeners)
+
+    @staticmethod
+    def _follow_url(item: _Input, text: str | None) -> _Input:
+        """Return `item` with the URL `text` if its listener can continue, so that a running stream loses nothing."""
+        if text is None or text == item.url or item.listener is None:
+            return item
+        url = parse_input_url(text)
+        with suppress(OSError):  # The next opening reports it.
+            if parse_input_url(item.url)._replace(
+                source=url.source, interface=url.interface
+            ) == url and item.listener.change_parameters(url):
+                return item._replace(url=text)
+        return item
 
     def _is_outdated(self, channel: int, item: _Input) -> bool:
         """Without an interface, a listener keeps its membership, which works again when a link comes back up."""

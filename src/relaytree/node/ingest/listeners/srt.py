@@ -20,7 +20,7 @@ from relaytree.node.ingest.listeners.picture_buffer import (
     append_and_select_chunk,
 )
 from relaytree.node.ingest.listeners.sessions import Session, log_rejection
-from relaytree.node.ingest.listeners.udp_sockets import decode_socket_address, open_udp_socket
+from relaytree.node.ingest.listeners.udp_sockets import decode_socket_address, open_udp_socket, restrict_sender
 from relaytree.node.ingest.publishing import PublishingService, Sender, parse_role
 from relaytree.runtime.authorization import Permission
 from relaytree.runtime.http import HANDLER_ERRORS, HttpError, describe_error
@@ -105,7 +105,14 @@ class SrtListener:
         self._connections: list[_Connection] = []
         self._monitored, self._log_time_s = publishing.monitor.get_input(channel, "main"), -math.inf
         self._read_passphrase()
-        self._socket = self._library.open_listener(open_udp_socket(url), self._check_caller)
+        with open_udp_socket(url) as udp_socket:
+            self._socket = self._library.open_listener(udp_socket.dup(), self._check_caller)
+            self._udp_socket = udp_socket.dup()
+
+    def change_parameters(self, url: InputUrl) -> bool:
+        """The connection of a caller that `url` excludes times out."""
+        restrict_sender(self._udp_socket, None, url.source)
+        return True
 
     def poll_connections(self, ready_sockets: set[int], now_s: float) -> None:
         for connection in [item for item in self._connections if not item.poll_messages(ready_sockets, now_s)]:
@@ -126,6 +133,7 @@ class SrtListener:
         for connection in self._connections:
             connection.close()
         self._library.close_socket(self._socket)
+        self._udp_socket.close()
 
     def _check_caller(self, srt_socket: int, address: bytes, stream_id: bytes) -> int | None:
         """Implements `CheckCaller`. libsrt then rejects a caller whose passphrase differs, or that alone has one."""

@@ -3,6 +3,7 @@
 import asyncio
 import math
 import time
+from collections import Counter
 
 from relaytree.model.addresses import join_address
 from relaytree.model.input_urls import InputUrl
@@ -37,10 +38,31 @@ class UdpListener:
         self._session_number = self._locked_number = UNLOCKED
         self._idle_timer: asyncio.TimerHandle | None = None
         self._restart_time_s = -math.inf
+        self._counts, self._order_counts = Counter(self._order.get_counts()), self._order.get_counts()
 
     def get_counts(self) -> dict[str, int]:
-        rejected_count = self.state.rejected_count + read_drop_count(self._socket)
-        return self._order.get_counts() | {"rejected_datagrams": rejected_count}
+        """The faults of a sender that is no publisher harm no stream, and do not count."""
+        previous_counts, self._order_counts = self._order_counts, self._order.get_counts()
+        if self._session is not None:
+            self._counts.update({name: count - previous_counts[name] for name, count in self._order_counts.items()})
+        return {**self._counts, "rejected_datagrams": self.state.rejected_count + read_drop_count(self._socket)}
+
+    def change_parameters(self, url: InputUrl) -> bool:
+        """Return whether the socket and its sender can continue with the `source` and `interface` of `url`."""
+        if url.host.is_multicast and (url.source, find_group_interface(url)) != (
+            self._url.source,
+            self._interface_index,
+        ):
+            return False
+        if self._session_number != UNLOCKED and url.source not in (
+            None,
+            decode_socket_address(bytes(self.state.sender))[0],
+        ):
+            return False
+        self._url = url
+        if self._locked_number == UNLOCKED:
+            restrict_sender(self._socket, self._interface_index, url.source)
+        return True
 
     def has_stale_membership(self) -> bool:
         """Return whether a silent input's group now belongs on another interface. Raise OSError if on none."""
