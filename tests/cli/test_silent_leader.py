@@ -5,6 +5,7 @@ import asyncio
 import pytest
 from aiohttp import test_utils, web
 
+from relaytree import __version__
 from relaytree.cli import admin_client
 from relaytree.model.errors import OperationError
 from relaytree.runtime.config import Endpoint
@@ -19,7 +20,7 @@ async def test_change_fails_as_unconfirmed_when_the_leader_pauses(tmp_path, monk
         methods.append(request.method)
         if "PUT" in methods:
             await asyncio.sleep(10)
-        return web.json_response({"role": "leader"})
+        return web.json_response({"role": "leader", "version": __version__})
 
     monkeypatch.setattr(admin_client, "LEADER_TIMEOUT_S", 2.0)
     async with test_utils.RawTestServer(handle_request) as server:
