@@ -6,6 +6,7 @@ from msgspec.structs import replace
 from relaytree.model.rate_requests import Purpose, RateRequest
 from relaytree.model.reports import NodeReport
 from relaytree.planning.bill import compute_bill
+from relaytree.planning.capacity import temporary_rates
 from tests.support.planning import ORIGIN, EngineDriver, create_channel, create_topology, create_trunk
 
 CHANNEL_COUNT = 30
@@ -78,10 +79,16 @@ def test_speculative_requests_get_free_capacity() -> None:
 
 
 @pytest.mark.parametrize(("purpose", "duration_s"), [(Purpose.KEYFRAME, 30), (Purpose.RESUME, 300)])
-def test_viewers_get_at_most_five_percent_of_the_bill(purpose: Purpose, duration_s: int) -> None:
+def test_viewers_get_at_most_five_percent_of_the_bill(purpose: Purpose, duration_s: int, monkeypatch) -> None:
+    monkeypatch.setattr(temporary_rates, "FREE_BRANCH_COUNT", 0)  # They are negligible in a large cluster.
     request = (0, EXCESSIVE_KBPS * (purpose is Purpose.RESUME), EXCESSIVE_KBPS * (purpose is Purpose.KEYFRAME))
     bills = measure_bills(create_driver(), [request, (0, 0, 0)] * duration_s)
     assert 1.03 < sum(bills) / len(bills) < 1.05
+
+
+def test_repeated_resumes_keep_the_rate_for_a_few_replays() -> None:
+    bills = measure_bills(create_driver(), [(0, EXCESSIVE_KBPS, 0)] * 200)[500:]
+    assert min(bills) > 1.3 and sum(bills) / len(bills) < 1.05 + temporary_rates.FREE_BRANCH_COUNT / CHANNEL_COUNT
 
 
 def test_zapping_leaves_the_budget_for_the_resumes_after_a_heal() -> None:

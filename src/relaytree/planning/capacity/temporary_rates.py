@@ -24,6 +24,8 @@ _GRANT_DURATION_S = 1.0
 # A cluster with few channels may exceed the share, or it could not replay even one: its budget is that of a standing
 # bill of this many times its most expensive requested branch.
 _MIN_BRANCH_COUNT = 20
+# Beside their share, viewers always get this many of those branches, at which three replays at a time are in time.
+FREE_BRANCH_COUNT = 10
 # The columns of limits and rates are the purposes, and then the speculative request.
 _PURPOSES = tuple(Purpose)
 _SPECULATIVE_COLUMN = len(Purpose)
@@ -103,14 +105,17 @@ class TemporaryRates:
         old_viewer_kbps[keys.searchsorted(self._viewer_keys)] = self._viewer_kbps
         limits_kbps *= (rows != NO_LINK)[:, None]
         granted_kbps = np.diff(np.maximum.accumulate(np.column_stack([ledger["lease_kbps"], limits_kbps]), axis=1))
-        self._limit_viewer_rates(granted_kbps, prices, standing_bill)
+        free_cost = FREE_BRANCH_COUNT * branch_cost
+        self._limit_viewer_rates(granted_kbps, prices, standing_bill, free_cost)
         if granted_kbps[:, _SPECULATIVE_COLUMN].any():
             _limit_speculative_rates(network, rows, granted_kbps)
         self._limit_stream_rates(granted_kbps, prices, max(lease_bill, _MIN_STREAM_BRANCH_COUNT * branch_cost))
         unreleased_kbps = ledger["reserved_kbps"] - ledger["lease_kbps"] - granted_kbps[:, _STREAM_COLUMNS].sum(axis=1)
         viewer_kbps = np.minimum(old_viewer_kbps, unreleased_kbps).clip(granted_kbps[:, _VIEWER_COLUMNS].sum(axis=1))
         self._viewer_keys, self._viewer_kbps = keys[viewer_kbps > 0], viewer_kbps[viewer_kbps > 0]
-        self._viewer_share = _sum_costs(prices, viewer_kbps) / standing_bill if standing_bill else 0.0
+        self._viewer_share = (
+            max(0.0, _sum_costs(prices, viewer_kbps) - free_cost) / standing_bill if standing_bill else 0.0
+        )
         extra_kbps = granted_kbps.sum(axis=1)
         columns = np.array([sources, targets, ledger["lease_kbps"] + extra_kbps], np.int64)[:, extra_kbps > 0]
         grants: dict[int, dict[int, int]] = {}
@@ -127,11 +132,14 @@ class TemporaryRates:
             self._stream_share += min(cost, budget) / bill if bill else 0.0
             budget -= min(cost, budget)
 
-    def _limit_viewer_rates(self, rates_kbps: NDArray[np.float64], prices: NDArray[np.float64], bill: float) -> None:
+    def _limit_viewer_rates(
+        self, rates_kbps: NDArray[np.float64], prices: NDArray[np.float64], bill: float, free_cost: float
+    ) -> None:
         """Lower `rates_kbps` by [link, column] to the viewers' budget. A column's requests get the same fraction."""
         granted_cost = 0.0
         for purpose, max_debt_s in _MAX_DEBTS_S.items():
-            budget = max(0.0, (max_debt_s - self._debt_s) / _GRANT_DURATION_S * bill - granted_cost)
+            budget = free_cost + max(0.0, max_debt_s - self._debt_s) / _GRANT_DURATION_S * bill
+            budget = max(0.0, budget - granted_cost)
             if (cost := _sum_costs(prices, rates_kbps[:, purpose])) > budget:
                 rates_kbps[:, purpose] *= budget / cost
             granted_cost += min(cost, budget)
