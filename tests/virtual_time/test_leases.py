@@ -49,14 +49,24 @@ def test_promises_hold_and_the_report_charges_the_leases(tmp_path, script):
     assert min(costs) - 1e-6 <= report.bill.origin + report.bill.trunk <= max(costs) + 1e-6
 
 
-@pytest.mark.parametrize(("sizes_mbps", "max_lease_mbps"), [((100, 1000), 100), ((15, 1000), 15), ((), 9)])
-def test_backlog_of_a_stall_passes_within_the_lease(tmp_path, sizes_mbps, max_lease_mbps):
+@pytest.mark.parametrize("stall_s", [2.5, 4.0])
+@pytest.mark.parametrize(("sizes_mbps", "max_lease_mbps"), [((100, 1000), 100), ((15, 1000), 15), ((), 17)])
+def test_backlog_of_a_stall_passes_within_the_lease(tmp_path, sizes_mbps, max_lease_mbps, stall_s):
     trunk = replace(create_trunk(0, 1, capacity_mbps=10_000), lease_sizes_mbps=sizes_mbps, min_term_s=86400)
-    demand, stall = np.array([(0, 0, 1, 1)], DEMAND_DTYPE), Operation(5.1, "stall", "channel:channel-0", 2.5)
+    demand, stall = np.array([(0, 0, 1, 1)], DEMAND_DTYPE), Operation(5.1, "stall", "channel:channel-0", stall_s)
     scenario = Scenario(create_topology([1], [trunk], [create_channel(0, 4000)]), demand, operations=(stall,))
-    simulate_scenario(scenario, tmp_path, 20)
+    simulate_scenario(scenario, tmp_path, 30)
     assert max(kbps for leases in read_leases(tmp_path) for _, _, kbps in leases) <= 1000 * max_lease_mbps
     (stream,) = read_streams(tmp_path)
     assert (stream.request.outcome, stream.request.gaps) == ("closed", [])
     assert bool(stream.request.late_records) or stream.delays_s.max() < stream.pair.delay_bound_s
     assert stream.delays_s[-1] < stream.pair.delay_bound_s
+
+
+@pytest.mark.xfail(reason="RC3", strict=True, raises=AssertionError)
+def test_stream_survives_a_backlog_behind_a_nearly_full_lease(tmp_path):
+    trunk = replace(create_trunk(0, 1, capacity_mbps=10_000), lease_sizes_mbps=(5, 1000), min_term_s=86400)
+    demand, stall = np.array([(0, 0, 1, 1)], DEMAND_DTYPE), Operation(5.1, "stall", "channel:channel-0", 4.0)
+    scenario = Scenario(create_topology([1], [trunk], [create_channel(0, 4000)]), demand, operations=(stall,))
+    simulate_scenario(scenario, tmp_path, 30)
+    assert [stream.request.outcome for stream in read_streams(tmp_path)] == ["closed"], read_leases(tmp_path)

@@ -53,6 +53,8 @@ _MIN_LINKS_PER_THREAD = 50_000
 _ABANDONED_LINK_DELAY_S = 0.5
 # A raise that a larger lease would allow does not wait for a release that is older than this many epochs.
 _MAX_RELEASE_EPOCH_COUNT = 8
+# At this multiple of a channel's rate, beside its live frames, a whole replay buffer passes in time for a resume.
+_LEASED_REPLAY_FACTOR = 3.0
 
 ReportedRates = dict[int, dict[int, int]]  # In kbit/s, by source and then by target.
 
@@ -276,9 +278,11 @@ def _limit_to_leases(network: Network, leases: Leases, epoch: int, rows: Positio
     promised_kbps[rows] = np.maximum(promised_kbps[rows], sum_promised_kbps(requests))
     required_kbps = network.sum_by_trunk(promised_kbps)
     if (has_term_only := network.tariffs.has_history & ~network.tariffs.has_sizes).any():
-        # No rounding leaves such a lease a free part, so it has the optional headroom, and room for one backlog.
+        # No rounding leaves such a lease a free part, so it has the optional headroom, and room for one replay.
         backlog_kbps = network.sum_by_trunk(links["rate_kbps"]).clip(0, state.channels["rate_kbps"].max(initial=0))
-        backlog_kbps = backlog_kbps.clip(max=network.trunks["capacity_kbps"] - required_kbps).round()
+        backlog_kbps = (
+            (_LEASED_REPLAY_FACTOR * backlog_kbps).clip(max=network.trunks["capacity_kbps"] - required_kbps).round()
+        )
         promised_kbps[rows] = np.maximum(
             promised_kbps[rows], sum_requested_kbps(requests, ledger["reserved_kbps"][rows])
         )
@@ -287,10 +291,11 @@ def _limit_to_leases(network: Network, leases: Leases, epoch: int, rows: Positio
     return leases.limit_reservations(required_kbps)
 
 
-def _request_lasting_rates(inputs: RateInputs, rows: Positions) -> Indexes:
+def _request_lasting_rates(leases: Leases, inputs: RateInputs, rows: Positions) -> Indexes:
     """Return the requests of the links `rows` without temporary rate, which must not raise a lease."""
     requests, no_rates_kbps = np.empty((len(inputs.links), COLUMN_COUNT), np.int32), np.zeros(len(inputs.links))
-    inputs = inputs._replace(replay_kbps=no_rates_kbps, resume_kbps=no_rates_kbps)
+    floor_kbps = leases.select_lasting_floors(inputs.floor_kbps)
+    inputs = inputs._replace(floor_kbps=floor_kbps, replay_kbps=no_rates_kbps, resume_kbps=no_rates_kbps)
     request_rates(inputs, rows, requests, np.zeros(len(inputs.resources)))
     return requests[rows]
 
@@ -321,7 +326,9 @@ def _grant_requests(network: Network, leases: Leases, epoch: int, inputs: RateIn
         return table
 
     if network.tariffs.has_leases:
-        max_kbps = _limit_to_leases(network, leases, epoch, rows, divide_rows(_request_lasting_rates(inputs, rows)))
+        max_kbps = _limit_to_leases(
+            network, leases, epoch, rows, divide_rows(_request_lasting_rates(leases, inputs, rows))
+        )
         leased_kbps[trunks] = np.minimum(leased_kbps[trunks], max_kbps)
         optional_kbps[trunks] = np.where(network.tariffs.has_sizes, leased_kbps[trunks], capacities_kbps[trunks])
     divide_rows(full_requests)
