@@ -12,6 +12,9 @@ new segment if the same publisher resumes. After an absence of two target durati
 omits the old ones. The first version did so after any absence. A second tester (a model) showed that this refused every session of a playout with one request for each short clip (RE3).
  `EXT-X-ENDLIST` was rejected, because players would not survive an encoder's restart.
 
+A short last segment used to be a gap for Chromium's player. Listing it stopped that player in 6 of 12 channels (RE5, by the second tester):
+all those whose `EXTINF` was under 1 s, even if nothing followed. With the same bytes and an `EXTINF` of 1.2 s, all 12 played. So its playlist lists such a segment with 0.6 target durations.
+
 **Cost.** After a longer absence, a new session waits for three segments at a warm edge too. ffmpeg exits after 15 s without a publisher.
 
 **Test.** `test_last_pictures_of_a_publication_are_listed_and_its_playlist_then_expires` and `test_waiting_request_is_refused_when_the_publisher_leaves` in

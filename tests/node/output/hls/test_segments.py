@@ -237,11 +237,12 @@ def test_end_of_a_publication_lists_the_same_last_pictures_as_a_later_discontinu
             ended.end_publication(0.0)
             last_name = list_media_names(read_playlist(ended))[-1]
             assert int.from_bytes(read_resource(ended, last_name)[-4:]) == picture_count - 1
-            assert not ended.is_startable
+            assert not ended.is_startable and read_playlist(ended).segments[-1].duration >= 1.2
         ended.write_frame(frame)
         unaware.write_frame(frame)
         if index >= picture_count:
-            assert read_resource(ended, "media.m3u8") == read_resource(unaware, "media.m3u8")
+            for name in "media.m3u8", "segments.m3u8":
+                assert read_resource(ended, name) == read_resource(unaware, name)
     for name in last_name, *list_media_names(read_playlist(ended)):
         assert read_resource(ended, name) == read_resource(unaware, name)
     assert ended.is_startable

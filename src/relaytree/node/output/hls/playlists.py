@@ -14,6 +14,8 @@ CONTENT_TYPE = "application/vnd.apple.mpegurl"
 # In part target durations. The specification requires 2 and recommends 3, which Apple requires for its devices.
 _HOLD_BACK_PART_COUNT, _SCRIPT_HOLD_BACK_PART_COUNT = 3, 2.25
 _PART_LISTING_TARGET_COUNT = 3  # Parts are listed for this many target durations.
+# Of the target duration. Chromium's player fails at a last segment that is listed with under half of it.
+_MIN_LAST_SEGMENT_SHARE = 0.6
 _UNIX_EPOCH = datetime.fromtimestamp(0, UTC)
 
 
@@ -85,11 +87,16 @@ def _is_remainder(window: SegmentWindow, segment: Segment) -> bool:
     It is listed only after the interruption. If Chromium's player has stalled by then, so little media before a hole
     does not restart it.
     """
-    following = window.get_segment(segment.index + 1)
     is_short = 2 * segment.duration_us < 10**6 * window.target_duration_s
-    return any(part.data is None for part in segment.parts) or (
-        is_short and segment.is_overdue and (following is None or following.is_discontinuity)
-    )
+    return any(part.data is None for part in segment.parts) or (is_short and segment.is_last and segment.is_overdue)
+
+
+def _get_listed_duration_s(window: SegmentWindow, segment: Segment, playlist_format: PlaylistFormat) -> float:
+    """A freeze of the source can prolong a segment beyond the limit. The next date has the exact time."""
+    duration_s = min(segment.duration_us / 1e6, window.target_duration_s + MAX_SEGMENT_EXCESS_S)
+    if playlist_format.is_local and segment.is_last:
+        return max(duration_s, _MIN_LAST_SEGMENT_SHARE * window.target_duration_s)
+    return duration_s
 
 
 def _is_gap(window: SegmentWindow, segment: Segment, playlist_format: PlaylistFormat) -> bool:
@@ -135,8 +142,7 @@ def render_media_playlist(
         remaining_us -= segment.duration_us
         if segment.index < open_index:
             lines.append("#EXT-X-GAP\n" * _is_gap(window, segment, playlist_format))
-            # A freeze of the source can prolong a segment. The next date has the exact time.
-            duration_s = min(segment.duration_us / 1e6, window.target_duration_s + MAX_SEGMENT_EXCESS_S)
+            duration_s = _get_listed_duration_s(window, segment, playlist_format)
             lines.append(f"#EXTINF:{duration_s:.5f},\n{segment.index}.{extension}\n")
     if has_parts:  # Also in a closed window: a reload that blocks for this part gets the first of the next window.
         lines.append(f'#EXT-X-PRELOAD-HINT:TYPE=PART,URI="{open_index}.{part_index}.{extension}"\n')

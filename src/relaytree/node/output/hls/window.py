@@ -42,6 +42,7 @@ class Segment:
     size_bytes: int = 0
     follows_loss: bool = False  # Its timestamps jump over a gap at this edge, without a discontinuity of the origin.
     loss_count: int = 0  # Of the window's segments with `follows_loss`, up to this one.
+    is_last: bool = False  # Of its publication, its timeline or its origin.
     is_overdue: bool = False  # Its end became known only after an outage.
     is_pending: bool = False  # Its parts are from an outline, and lack their media.
     keyframe_start: bytes = b""  # Of the latest keyframe that began a segment.
@@ -177,6 +178,8 @@ class SegmentWindow:
         else:
             self.segments[-1].add_gaps(stamp.time_us, stamp.part_index - len(self.segments[-1].parts))
         self.segments[-1].audio = stamp.audio or self.segments[-1].audio
+        if (following := self.get_segment(segment_index + 1)) is not None:
+            segment.is_last |= following.is_discontinuity
         if stamp.segment_index > segment_index:
             self._remove_old_segments()
 
@@ -186,7 +189,8 @@ class SegmentWindow:
             return
         if self._chunks is not None:
             self._close_part(self._estimate_open_duration_us())
-        self.is_closed, self.segments[-1].is_overdue = True, silence_s > self.target_duration_s
+        self.is_closed = self.segments[-1].is_last = True
+        self.segments[-1].is_overdue = silence_s > self.target_duration_s
         if not self.segments[-1].parts and len(self.segments) > 1:
             self.segments.pop()
 
