@@ -259,6 +259,13 @@ def test_change_of_origin_or_heal_keeps_routes_that_fit_only_one_way(cause):
     assert not any(assignment.is_blocked for assignment in driver.plan.origin_assignments.values())
 
 
+def test_failover_leaves_a_full_trunk_that_the_new_origin_does_not_need():
+    driver = create_driver(FAR_TRUNKS | {(BACKUP, FAR): LARGE_MBPS}, *[{"backup_origin": BACKUP}] * 2)
+    request_pairs(driver, STREAMS)
+    driver.engine.set_lost(frozenset([ORIGIN]), frozenset())
+    assert driver.settle(0).paths == {pair: [FAR, BACKUP] for pair in STREAMS}
+
+
 def test_apply_during_a_cut_gives_an_idle_event_nothing():
     driver = create_full_trunk()
     driver.engine.set_directives(Directives(events=(AudienceEvent("final", 2, (NEAR, FAR), 1000, 0.0, 1e6),)))

@@ -147,6 +147,7 @@ class Precedence:
         network, state = self._network, self._network.state
         self._record_served_pairs(np.flatnonzero(state.channels["is_changed"]))
         self._spare_kbps, self._taken_kbps[:] = (self._spare_kbps - self._taken_kbps).clip(0), 0
+        self._router.former_trees.clear()
         parts = (
             find_unserved_pairs(network, self._all_channels, REQUESTED),
             find_flagged_pairs(network, retained_channels, ACTIVE),

@@ -13,7 +13,7 @@ from relaytree.planning.demand.demand import Demand
 from relaytree.planning.routing.congestion import FULL_COST_FACTOR, CongestionResolver
 from relaytree.planning.routing.lease_trimming import find_raising_moves, trim_leases
 from relaytree.planning.routing.tree_editor import Batch, TreeEditor
-from relaytree.planning.routing.trials import check_scarce, find_flagged_pairs, withhold_pairs
+from relaytree.planning.routing.trials import UndoLog, check_scarce, find_flagged_pairs, withhold_pairs
 from relaytree.planning.steiner.graph import NO_ARC, Tree
 from relaytree.planning.tables.network import Network
 from relaytree.planning.tables.state import UNUSABLE, WAITING
@@ -57,7 +57,7 @@ class Router:
         channel_count = len(network.state.channels)
         self._solved_site_counts = np.zeros(channel_count, np.int64)
         self.is_surging = np.zeros(channel_count, np.bool_)
-        # By channel: a result of `copy_scarce_trees` that its next `serve_channels` follows, as far as that can.
+        # By channel: a result of `copy_scarce_trees` to which its next `serve_channels` can return.
         self.former_trees: dict[int, Tree] = {}
 
     def copy_scarce_trees(self, channels: NDArray[Any]) -> dict[int, Tree]:
@@ -69,16 +69,23 @@ class Router:
         channels = np.intersect1d(channels, self._network.find_channels_on(scarce_trunks[:0], scarce_trunks))
         return dict(zip(channels.tolist(), self._editor.describe_channels(channels).trees, strict=True))
 
-    def _restore_former_trees(self, channels: NDArray[Any]) -> None:
-        """Serve the admitted pairs along `former_trees`, after a change of origin or a heal."""
+    def _serve_interrupted_channels(self, channels: NDArray[Any]) -> None:
+        """Serve the admitted pairs of `channels` on new trees, which are cheaper, or else on `former_trees`."""
         if len(channels) == 0:
             return
         network, editor, channels = self._network, self._editor, self._demand.sort_by_value(channels)
+        trees, undo_log = (
+            np.array([self.former_trees.pop(each) for each in channels.tolist()]),
+            UndoLog(network, editor),
+        )
         with withhold_pairs(network, waiting_pairs := find_flagged_pairs(network, channels, WAITING)):
-            batch = editor.describe_channels(channels)
-            trees = np.array([self.former_trees.pop(channel) for channel in channels.tolist()])
-            editor.apply_trees(channels, self._connect_trees(batch, trees))
-            self._resolver.route_around_full_resources(channels)
+            undo_log.save_channels(channels)
+            if not self.former_trees:  # New trees could take the paths of the channels that follow.
+                self.serve_channels(channels, is_damaged=True)
+            if self.former_trees or len(self._resolver.find_congested_channels(channels)):
+                undo_log.undo_changes()
+                editor.apply_trees(channels, self._connect_trees(editor.describe_channels(channels), trees))
+                self._resolver.route_around_full_resources(channels)
         editor.admit_channels(np.unique(waiting_pairs[0]))
 
     def _connect_trees(self, batch: Batch, trees: Tree) -> Tree:
@@ -105,7 +112,7 @@ class Router:
         `is_incremental` says, by channel, that only its `TOGGLED` pairs have changed.
         """
         if self.former_trees:
-            self._restore_former_trees(channels[np.isin(channels, list(self.former_trees))])
+            self._serve_interrupted_channels(channels[np.isin(channels, list(self.former_trees))])
         editor, channels = self._editor, self._demand.sort_by_value(channels)
         if is_incremental is not None:
             # These need no description of their trees, which are the largest ones.
