@@ -6,7 +6,7 @@ Found by an independent tester (a model).
 
 **Cause.** The failover of a silent channel checked only that the successor has a path.
 
-**Fix.** It is a trial of the routes. While the publisher is connected, the successor must keep more viewers than it ends; afterwards, any viewer. A declined trial is repeated every 2 s. A silent rendition that would follow its program has the same trial. See [the design](../admission-order.md).
+**Fix.** It is a trial of the routes. At first the successor must keep more viewers than it ends; after 1 s, any viewer ([RO1](RO1-declined-failover-ends-streams.md)). A declined trial is repeated every 2 s. A silent rendition that would follow its program has the same trial. See [the design](../admission-order.md).
 
 **Cost.** The trial copies the channels' rows.
 

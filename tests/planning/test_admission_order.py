@@ -8,6 +8,7 @@ from relaytree.controller.admin.live_demand import remove_unplanned_requests
 from relaytree.controller.report_table import DemandRows
 from relaytree.model.directives import AudienceEvent, Directives
 from relaytree.model.node_plan import NO_NODE
+from relaytree.model.origin_assignment import OriginAssignment
 from relaytree.model.reports import NodeReport
 from relaytree.model.topology import Node, Site, Topology
 from relaytree.planning.engine import PlanningEngine
@@ -202,9 +203,23 @@ def test_silent_channel_fails_over_only_once_its_successor_has_capacity(stalled_
     driver = create_full_backup_trunk(priority=0)
     report_publishers(driver, ORIGIN, [], stalled_channels=stalled_channels)
     assert not list_refused_pairs(driver.run_for(5))
-    assert driver.plan.get_active_origin(0) == ORIGIN
+    assert driver.plan.origin_assignments == {0: OriginAssignment(ORIGIN, is_blocked=True)}
     driver.set_viewers([(1, NEAR)], 0)
     assert driver.settle().paths[0, NEAR] == [NEAR, BACKUP]
+
+
+@pytest.mark.parametrize(("duration_s", "expected_origin"), [(0.4, ORIGIN), (0.6, BACKUP)])
+def test_only_a_lasting_stall_fails_over_for_a_minority(duration_s, expected_origin):
+    trunks = dict.fromkeys([(ORIGIN, NEAR), (ORIGIN, FAR), (BACKUP, NEAR)], LARGE_MBPS) | {(BACKUP, FAR): 0.5}
+    driver = create_driver(trunks, {"backup_origin": BACKUP})
+    request_pairs(driver, [(0, NEAR)], 10)
+    request_pairs(driver, [(0, FAR)], 100)
+    report_publishers(driver, ORIGIN, [], stalled_channels=(0,))
+    driver.run_for(duration_s)
+    report_publishers(driver, ORIGIN, [0])
+    driver.run_for(0.1)
+    assignment = driver.plan.origin_assignments[0]
+    assert (assignment.node, assignment.is_blocked) == (expected_origin, False)
 
 
 @pytest.mark.parametrize("direct_price", [0.1, 5])

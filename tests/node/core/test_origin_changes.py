@@ -101,6 +101,20 @@ def test_viewers_follow_two_changes_of_the_origin(change, first_seed):
             assert sink.frame_time_s > network.now_s - 0.3 and sink.max_stall_s < 2, f"seed {seed}"
 
 
+def test_silent_channel_keeps_its_streams_while_the_plan_blocks_its_failover():
+    overlay = TwoOriginOverlay(seed=1)
+    network, origin = overlay.network, overlay.get_process(ORIGINS[0]).core
+    network.run_for(0.5)
+    sinks = [overlay.add_viewer(edge) for edge in EDGES]
+    origin.set_standby_channels(ORIGINS[1], {0})
+    origin.state.has_leader = True
+    network.run_for(1.5)
+    overlay.is_silent = True
+    overlay.assign_origin(OriginAssignment(ORIGINS[0], is_blocked=True))
+    network.run_for(4)
+    assert [sink.refusal for sink in sinks] == [None] * len(sinks)
+
+
 @pytest.mark.parametrize("situation", ["publisher at the backup", "unfinished switchover", "no other publisher"])
 def test_without_an_epoch_silent_channel_ends_in_time_unless_it_has_no_publisher(situation):
     overlay = TwoOriginOverlay(seed=1)

@@ -43,6 +43,8 @@ _RETURN_DELAY_S = 2 * MIN_RETENTION_S
 _MIN_FAILOVER_LINK_DELAY_MS, _MAX_FAILOVER_LINK_BRANCH_COUNT = 100.0, 5_000
 _EARLY_LINK_KBPS = 200  # It has to cover only heartbeats, but a smaller reservation takes longer to release.
 _FAILOVER_RETRY_INTERVAL_S = 2.0  # Of a silent channel whose successor lacks the capacity.
+# Its first trial is repeated about 1 s after its last frame. A stall is reported later than a disconnection.
+_STALL_GRACE_S, _DISCONNECTION_GRACE_S = 0.5, 1.0
 
 
 class OriginInputs(NamedTuple):
@@ -147,8 +149,7 @@ class OriginFailover:
         self._conflicting_channels: set[int] = set()
         self._shed_sources: dict[int, tuple[int, ...]] = {}  # By reporting node.
         self._return_times_s: dict[int, float] = {}  # By channel: until when a shortage does not move it again.
-        # By silent channel whose successor lacks capacity: the time of the next trial, and whether it had stalled.
-        self._declined_failovers: dict[int, tuple[float, bool]] = {}
+        self._declined_failovers: dict[int, float] = {}  # By silent channel: the time of the successor's next trial.
         self._unresponsive_origins: frozenset[int] = frozenset()
         # By active origin that misses its pings: the long links that its successors' routes use, by node indexes.
         self._failover_links: dict[int, set[tuple[int, int]]] = {}
@@ -166,7 +167,7 @@ class OriginFailover:
         return frozenset[tuple[int, int]]().union(*self._switchovers.idle_trunks.values())
 
     def get_deadline_s(self) -> float | None:
-        times_s = [self._switchovers.get_deadline_s(), *(time_s for time_s, _ in self._declined_failovers.values())]
+        times_s = [self._switchovers.get_deadline_s(), *self._declined_failovers.values()]
         return min((time_s for time_s in times_s if time_s is not None), default=None)
 
     def find_off_air_channels(self, inputs: OriginInputs) -> NDArray[np.bool_]:
@@ -333,7 +334,7 @@ class OriginFailover:
         if self._is_retry_due:
             self._tried_counts.clear()
         declined, now_s = self._declined_failovers, inputs.planner.editor.now_s
-        self._declined_failovers = {index: each for index, each in declined.items() if now_s < each[0]}
+        self._declined_failovers = {index: time_s for index, time_s in declined.items() if now_s < time_s}
         self._has_other_changes |= len(self._declined_failovers) < len(declined)
         has_moved = bool(self._move_failing_channels(inputs) | self._move_shed_channels(inputs))
         old_limited_channels = self._limited_channels
@@ -415,10 +416,9 @@ class OriginFailover:
         assignment = select_assignment(channel, current, get_state, inputs.plan.epoch + 1)
         # A silent publisher may resume before the streams end.
         if self._is_optional_failover(inputs, index, assignment):
-            is_declined = self._declined_failovers.get(index, (0.0, None))[1] == get_state(current.node).may_resume
-            is_declined &= not fields.get("is_failing")
+            is_declined = index in self._declined_failovers and current.is_blocked and not fields.get("is_failing")
             if is_declined or _is_cut_off(inputs.planner, index, assignment.node):
-                return current
+                return replace(current, is_offered=False, is_blocked=True)
         return assignment
 
     def _is_optional_failover(self, inputs: OriginInputs, index: int, assignment: OriginAssignment) -> bool:
@@ -621,7 +621,7 @@ class OriginFailover:
         """End switchovers, and offer those that end no viewer's stream. Return whether a channel moved."""
         changes = self._find_changes(inputs, **{"is_required": False} if self._is_retry_due else {})
         for index in self._decline_failovers(inputs, changes):
-            del changes[index]
+            changes[index] = replace(self._get_assignment(inputs, index), is_offered=False, is_blocked=True)
         origins = {
             index: assignment.node
             for index, assignment in changes.items()
@@ -638,7 +638,7 @@ class OriginFailover:
     def _decline_failovers(self, inputs: OriginInputs, changes: Mapping[int, OriginAssignment]) -> set[int]:
         """Move the silent channels of `changes` whose successors can carry them, and return the other silent ones.
 
-        A stalled publisher is likely to resume, so the successor must then keep more viewers than it would end.
+        The publisher may return at once, so in the first trial the successor must keep more viewers than it would end.
         """
         planner, viewer_counts = inputs.planner, inputs.planner.network.state.viewer_counts
         successors = {
@@ -647,19 +647,19 @@ class OriginFailover:
             if self._is_optional_failover(inputs, index, assignment)
             and planner.network.state.channels["served_count"][index]
         }
-        may_resume = {
-            index: self._get_state(inputs, index, self._get_assignment(inputs, index).node, {}).may_resume
-            for index in successors
-        }
+        first_trials = {index for index in successors if not self._get_assignment(inputs, index).is_blocked}
 
         def is_carried(channel: int, was_served: NDArray[np.bool_], is_served: NDArray[np.bool_]) -> bool:
             ended_count = viewer_counts[channel, was_served & ~is_served].sum()
             kept_count = viewer_counts[channel, is_served].sum()
-            return bool(ended_count == 0 or kept_count > ended_count * may_resume[channel])
+            return bool(ended_count == 0 or kept_count > ended_count * (channel in first_trials))
 
         declined = successors.keys() - try_moves(planner, successors, is_carried, is_kept=True, can_preempt=True)
-        retry_time_s = planner.editor.now_s + _FAILOVER_RETRY_INTERVAL_S
-        self._declined_failovers |= {index: (retry_time_s, may_resume[index]) for index in declined}
+        for index in declined:
+            is_stalled = self._get_state(inputs, index, self._get_assignment(inputs, index).node, {}).may_resume
+            grace_s = _STALL_GRACE_S if is_stalled else _DISCONNECTION_GRACE_S
+            delay_s = grace_s if index in first_trials else _FAILOVER_RETRY_INTERVAL_S
+            self._declined_failovers[index] = planner.editor.now_s + delay_s
         return declined
 
     def _begin_switchovers(self, inputs: OriginInputs) -> bool:

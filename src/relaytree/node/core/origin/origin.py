@@ -483,6 +483,8 @@ class Origin:
         index, frame_time_s = stream.channel.index, max(stream.frame_time_s, stream.release_time_s)
         if index in self.flowing_channels or stream.pacer.frames:
             return math.inf if self._node.plan.can_publish(index) else frame_time_s + FAILOVER_TIMEOUT_S
+        if self._node.has_leader and self._node.plan.get_assignment(index).is_blocked:
+            return math.inf  # The other origin cannot carry the streams, so they wait for this one's publisher.
         # A leader knows whether an unreachable origin still has its publisher, and then fails over.
         origins = self._standby_times_s.keys() - (self.unreachable_origins if self._node.has_leader else set())
         standby_time_s = min((self._standby_times_s[each].get(index, math.inf) for each in origins), default=math.inf)
