@@ -429,7 +429,8 @@ class PlanningEngine:
             planner.refine_first_plan()
         self._is_headroom_stale |= planner.enforce_admission_order()
         ordered_count = self._count_unserved_pairs()
-        self._is_headroom_stale |= (has_moved := self._serve_remaining_pairs(is_full, now_s))
+        with planner.precedence.hold_capacity_unless_repairing():
+            self._is_headroom_stale |= (has_moved := self._serve_remaining_pairs(is_full, now_s))
         planner.reconciler.remove_excess_overlaps()
         self._is_renewal_due |= planner.demand.growth.pop_release(planner.demand.session_duration_s, now_s)
         is_renewing = self._update_headroom(now_s) and self._check_renewal(now_s)
@@ -622,7 +623,8 @@ class PlanningEngine:
         planner.descriptors.restore_declarations(is_retry_due=Cause.INTERVAL in causes)
         self._update_origins(causes, now_s)
         if has_free_capacity or (Cause.DEMAND in causes and Cause.BLOCKED not in causes):
-            planner.resolver.retry_congested_channels()
+            with planner.precedence.hold_capacity_unless_repairing():
+                planner.resolver.retry_congested_channels()
         elif Cause.DEMAND in causes and len(planner.resolver.find_congested_channels()):
             self._schedule.add_cause(Cause.DEMAND)  # The blocked viewers come first.
             self._review_refusals()

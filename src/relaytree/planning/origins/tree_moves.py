@@ -41,7 +41,7 @@ def move_channels(planner: Planner, origins: Mapping[int, int]) -> None:
     origins = {channel: node for channel, node in origins.items() if node != network.state.channels["origin"][channel]}
     channels = np.array(list(origins), np.int32)
     planner.router.former_trees |= planner.router.copy_scarce_trees(channels)
-    planner.router.former_trees |= planner.precedence.get_former_trees(channels)
+    planner.router.former_trees |= planner.precedence.get_former_trees()
     planner.editor.admit_channels(channels, mask=0)
     set_active_origins(network, origins)
     state = network.state

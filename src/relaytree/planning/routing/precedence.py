@@ -8,7 +8,7 @@ See journal/admission-order.md.
 
 import math
 from collections.abc import Iterator
-from contextlib import contextmanager
+from contextlib import AbstractContextManager, contextmanager, nullcontext
 from typing import Any
 
 import numpy as np
@@ -185,7 +185,7 @@ class Precedence:
         if self._hold_end_s > -math.inf:
             free_kbps = np.minimum(free_kbps, self._spare_kbps)
         if (is_scarce := check_scarce(self._network, free_kbps)).any():
-            trees = self.get_former_trees(self._all_channels)
+            trees = self.get_former_trees()
             self._router.former_trees |= trees  # This may be the heal.
             self._former_trees = self._router.copy_scarce_trees(self._all_channels) | trees
             self._hold_end_s = self._editor.now_s + INTERRUPTION_TIMEOUT_S
@@ -194,12 +194,11 @@ class Precedence:
             self._has_lost_edge[channels, state.nodes["site"][lost_edges[columns]]] = True
             self._edge_loss_end_s = self._hold_end_s if len(channels) else self._edge_loss_end_s
 
-    def get_former_trees(self, channels: NDArray[Any]) -> dict[int, Tree]:
-        """Return the site trees that those of `channels` with an interrupted stream had on nearly full trunks."""
+    def get_former_trees(self) -> dict[int, Tree]:
+        """Return the site trees that the channels with an interrupted stream had on nearly full trunks."""
         is_held = self._find_held_channels()
         is_held[self._interrupted_pairs[0]] = True  # A new planner has not counted its unserved pairs yet.
-        indexes = channels[is_held[channels]].tolist()
-        return {index: self._former_trees[index] for index in indexes if index in self._former_trees}
+        return {channel: tree for channel, tree in self._former_trees.items() if is_held[channel]}
 
     @contextmanager
     def hold_capacity(self) -> Iterator[None]:
@@ -212,6 +211,11 @@ class Precedence:
         self._add_used_kbps(held_kbps.clip(0))
         yield
         self._add_used_kbps(-held_kbps.clip(0))
+
+    def hold_capacity_unless_repairing(self) -> AbstractContextManager[None]:
+        """For stages that move admitted pairs to make room, which `enforce_order` cannot undo."""
+        is_repairing = self._hold_end_s > -math.inf and len(self._find_repairable_pairs(self._all_channels)[0])
+        return nullcontext() if is_repairing else self.hold_capacity()
 
     def mark_refusals(self, refusals: Table) -> None:
         """Replace `capacity` by `no_publisher` for waiting pairs. That ends their edges' subscriptions, too."""
@@ -227,8 +231,7 @@ class Precedence:
         By default, this is done for all channels, and also for the held capacity.
         """
         network, demand, state = self._network, self._demand, self._network.state
-        pairs = self._find_admitted_unserved_pairs(self._all_channels if channels is None else channels)
-        pairs = select_pairs(pairs, self._graph.check_feasible(pairs[0], state.nodes["site"][pairs[1]]))
+        pairs = self._find_repairable_pairs(self._all_channels if channels is None else channels)
         is_held = self._find_held_channels() & (channels is None)
         if not (len(pairs[0]) or is_held.any()):
             return False
@@ -276,6 +279,11 @@ class Precedence:
     def _find_waiting_pairs(self) -> Pairs:
         has_waiting_pair = self._network.state.flags.max(axis=1) >= WAITING  # It is the highest bit.
         return find_flagged_pairs(self._network, np.flatnonzero(has_waiting_pair), WAITING)
+
+    def _find_repairable_pairs(self, channels: NDArray[Any]) -> Pairs:
+        """Return the admitted pairs of `channels` that lack only capacity."""
+        pairs = self._find_admitted_unserved_pairs(channels)
+        return select_pairs(pairs, self._graph.check_feasible(pairs[0], self._network.state.nodes["site"][pairs[1]]))
 
     def _find_admitted_unserved_pairs(self, channels: NDArray[Any], mask: int = REQUESTED) -> Pairs:
         pairs = find_unserved_pairs(self._network, channels, mask)
