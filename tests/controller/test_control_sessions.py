@@ -126,7 +126,7 @@ async def test_silent_frontend_is_not_replaced_at_once_while_the_other_works():
 async def test_reports_for_a_frontend_that_is_behind_are_merged():
     async with run_network() as network:
         session, table = network.pool.get_sessions()[0], ReportTable()
-        network.resume_times_s[session.connection.site] = asyncio.get_running_loop().time() + 2 * REPORT_INTERVAL_S
+        network.resume_times_s[session.connection.site] = asyncio.get_running_loop().time() + 4 * REPORT_INTERVAL_S
         await wait_until(lambda: session.get_waiting_time_s(asyncio.get_running_loop().time()) > REPORT_INTERVAL_S)
         for sequence in range(100):
             counts = pack_viewer_counts({sequence % 10: sequence})
