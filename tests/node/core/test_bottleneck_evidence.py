@@ -41,6 +41,12 @@ def test_transient_queue_is_no_evidence(get_rate_kbps):
     assert measure_min_capacity_kbps(get_rate_kbps) == math.inf
 
 
+def test_bottleneck_that_drops_packets_is_measured():
+    """Each retransmission holds the bytes back for 0.1 s, and the mean rate is 90% of the load."""
+    capacity_kbps = measure_min_capacity_kbps(lambda time_s: 0 if round(time_s / STEP_S) % 40 < 20 else 36_000)
+    assert capacity_kbps == pytest.approx(18_000, rel=0.15)
+
+
 def test_bottleneck_with_few_packets_a_second_is_measured():
     detector, packet_count, capacity_kbps = BottleneckDetector(), 0, math.inf
     for step in range(1, 40):

@@ -47,6 +47,16 @@ def test_extended_slice_starts_no_new_work():
     assert 2 in queue
 
 
+def test_backlog_ends_with_the_last_channel():
+    queue = create_queue(dict.fromkeys(CHANNELS, Urgency.REPAIR))
+    queue.requests.update(dict.fromkeys(CHANNELS, False))
+    queue.sort_requests()
+    queue.record_slice_end(1.0)
+    for channel in CHANNELS:
+        queue.discard(channel)
+    assert queue.backlog_start_s == math.inf
+
+
 def test_waiting_moves_are_no_backlog():
     queue = create_queue({1: Urgency.JOIN})
     queue.requests.update(dict.fromkeys(CHANNELS, False))

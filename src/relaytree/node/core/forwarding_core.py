@@ -93,11 +93,13 @@ class ForwardingCore:
         if now_s > self.state.checks.deadline_s + STALL_THRESHOLD_S and now_s > self._stall_end_s + STALL_THRESHOLD_S:
             stall_s, self._stall_end_s = now_s - max(self.state.checks.deadline_s, self._stall_end_s), now_s
             self._origin.batch.forward_frames()
-            self.links.handle_own_stall(stall_s)
-            self._origin.handle_own_stall(stall_s + CHECK_INTERVAL_S)
             previous_cpu_time_s, self._check_cpu_time_s = self._check_cpu_time_s, self.state.read_cpu_time_s()
-            self.state.overload.record_stall(stall_s, self._check_cpu_time_s - previous_cpu_time_s, now_s)
-            if stall_s > stale_frames.MIN_SILENCE_S and self.state.overload.is_stalling(now_s):
+            # The process's own work ends, and any reaction to it would only add more.
+            stop_s = stall_s - (self._check_cpu_time_s - previous_cpu_time_s)
+            self.links.handle_own_stall(stall_s, stop_s)
+            self._origin.handle_own_stall(stall_s + CHECK_INTERVAL_S)
+            self.state.overload.record_stall(stop_s, now_s)
+            if stop_s > stale_frames.MIN_SILENCE_S and self.state.overload.is_stalling(now_s):
                 for channel in self.state.channels.values():  # Each such stop can lose frames, and another will follow.
                     self.state.note_slow_path(channel)
             if stall_s > PARENT_TIMEOUT_S:

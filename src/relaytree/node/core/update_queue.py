@@ -52,6 +52,9 @@ class UpdateQueue(Generic[_Channel]):
     def discard(self, channel: _Channel) -> None:
         self.requests.pop(channel, None)
         self._levels.pop(channel, None)
+        if not self:  # No slice follows, which would remove the superseded entries.
+            self._heap.clear()
+            self.backlog_start_s = math.inf
 
     def sort_requests(self) -> None:
         requests, self.requests = self.requests, {}

@@ -142,8 +142,8 @@ class IncomingLinkManager:
                 if message is not None and is_continued and message[0] == MessageKind.FRAME:
                     reads = array("q", [link_address, 0, len(message)])
                     frames.forward_steady_frames(self._node, message, reads, self._handle_frame)
-                elif message is not None and message[0] == MessageKind.LIVE_FRAGMENT:
-                    self._handle_parent_message(link, message, now_s)
+                elif message is not None and (message[0] == MessageKind.LIVE_FRAGMENT or node.checks.is_settled):
+                    self._handle_parent_message(link, message, now_s)  # The heartbeats of a settled node are many.
                 elif message is not None:
                     start_cpu_time_s = node.read_cpu_time_s()
                     self._handle_parent_message(link, message, now_s)
@@ -308,12 +308,12 @@ class IncomingLinkManager:
             del self.reconnect_times_s[link]
             self._connect_link(link)
 
-    def handle_own_stall(self, stall_s: float) -> None:
+    def handle_own_stall(self, stall_s: float, stop_s: float) -> None:
         node, now_s = self._node, self._node.clock()
         self._stall_s = max(self._compute_recent_stall_s(now_s), min(stall_s, MAX_SUSPICION_EXTENSION_S))
         self._stall_time_s = now_s
         for link in node.incoming_links.values():
-            if stale_frames.MIN_SILENCE_S < stall_s <= PARENT_TIMEOUT_S:
+            if stop_s > stale_frames.MIN_SILENCE_S and stall_s <= PARENT_TIMEOUT_S:
                 stale_frames.expect_stale_frames(node, link, now_s - link.receive_time_s)
             link.receive_time_s = max(link.receive_time_s, min(now_s, link.receive_time_s + stall_s))
             link.lag.record_own_stall(stall_s, now_s)

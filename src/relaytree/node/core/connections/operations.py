@@ -46,9 +46,9 @@ class LinkManager:
             return 0.0
         return delay_s
 
-    def handle_own_stall(self, stall_s: float) -> None:
-        """The node did not run for `stall_s`, so that time says nothing about its peers."""
-        self.incoming.handle_own_stall(stall_s)
+    def handle_own_stall(self, stall_s: float, stop_s: float) -> None:
+        """The node did not poll for `stall_s`, which says nothing about its peers. It did not run for `stop_s`."""
+        self.incoming.handle_own_stall(stall_s, stop_s)
         self.outgoing.handle_own_stall(stall_s)
 
     def check_links(self, now_s: float) -> float:

@@ -10,10 +10,18 @@ from itertools import pairwise, takewhile
 from typing import NamedTuple
 
 from relaytree.model.sizing import KBIT_PER_BYTE
-from relaytree.node.timing import CHECK_INTERVAL_S, EVIDENCE_DURATION_S, HEARTBEAT_INTERVAL_S, MIN_QUEUE_LAG_S
+from relaytree.node.timing import (
+    CHECK_INTERVAL_S,
+    EVIDENCE_DURATION_S,
+    HEARTBEAT_INTERVAL_S,
+    MAX_ADMISSION_LAG_S,
+    MAX_LAG_S,
+    MIN_QUEUE_LAG_S,
+)
 
 RETENTION_S = 2.5  # Above a common keyframe interval.
-_LONG_EVIDENCE_DURATION_S = 3 * EVIDENCE_DURATION_S  # A very thin bottleneck passes only a few packets a second.
+# The longer ones cover a bottleneck whose bytes pause, because it drops packets or passes only a few in a second.
+_PERIODS_S = EVIDENCE_DURATION_S, 2 * EVIDENCE_DURATION_S, 3 * EVIDENCE_DURATION_S
 _MIN_LAG_GROWTH_S = 0.004
 # Jitter can cause a lag of this multiple of the longest recent wait, up to the second value.
 _JITTER_FACTOR, _MAX_JITTER_LAG_S = 5, 0.06
@@ -61,15 +69,16 @@ class BottleneckDetector:
             self._samples.pop()
 
     def measure_capacity_kbps(self) -> float:
-        """Return the rate of a bottleneck that has been full for `EVIDENCE_DURATION_S`, or infinity."""
+        """Return the rate of a bottleneck that has been full for one of `_PERIODS_S`, or infinity."""
         last = self._samples[0]
         if last.lag_s <= MIN_QUEUE_LAG_S:
             return math.inf
         if last.lag_s <= min(_JITTER_FACTOR * max(sample.max_wait_s for sample in self._samples), _MAX_JITTER_LAG_S):
             return math.inf
-        if (capacity_kbps := self._measure_period_kbps(EVIDENCE_DURATION_S)) < math.inf:
-            return capacity_kbps
-        return self._measure_period_kbps(_LONG_EVIDENCE_DURATION_S) if last.lag_s > EVIDENCE_DURATION_S else math.inf
+        for duration_s in _PERIODS_S if last.lag_s > MAX_LAG_S else _PERIODS_S[:1]:
+            if (capacity_kbps := self._measure_period_kbps(duration_s)) < math.inf:
+                break
+        return capacity_kbps
 
     def _measure_period_kbps(self, duration_s: float) -> float:
         last = self._samples[0]
@@ -80,6 +89,8 @@ class BottleneckDetector:
         pause_s = max(sample.max_wait_s for sample in samples)
         if 4 * pause_s > duration_s:  # Each half may have one round trip's burst or two, which hides a rising rate.
             return math.inf
+        if duration_s > EVIDENCE_DURATION_S and old_lag_s > MAX_ADMISSION_LAG_S:
+            pause_s = 0.0  # The lag has outlasted several pauses, as those of the retransmissions behind a short queue.
         is_continuous = last.wait_count - samples[-1].wait_count >= _MIN_WAIT_COUNT and new_lag_s > 2 * pause_s
         was_full = (
             old_lag_s > MIN_QUEUE_LAG_S or _compute_busy_share(samples[middle], samples[-1]) > MIN_FULL_BUSY_SHARE

@@ -43,9 +43,9 @@ class OverloadState:
         """Record a split message, a late heartbeat, a stall, or a peer's notice of a shortage."""
         self.queue_sign_time_s = now_s
 
-    def record_stall(self, stall_s: float, cpu_duration_s: float, now_s: float) -> None:
-        """The process has run for `cpu_duration_s` meanwhile. That work ends, and would only grow if children left."""
-        self.stall_end_s, stall_s = now_s, stall_s - cpu_duration_s
+    def record_stall(self, stall_s: float, now_s: float) -> None:
+        """`stall_s` omits the time in which the process was running."""
+        self.stall_end_s = now_s
         if stall_s > MAX_LAG_S + self.cpu.host_delay_s:
             self.record_queue_sign(now_s)
             self._stalls.append((now_s, min(stall_s, 2 * MAX_LAG_S)))  # One pause is no slowdown, however long.
