@@ -61,9 +61,21 @@ def require_frames(channel: Channel, frame_range: FrameRange, now_s: float) -> N
 def update_ranges(channel: Channel, now_s: float) -> None:
     """Add the new holes, and remove what has arrived, has expired or is no longer awaited."""
     for hole in channel.buffer.take_new_holes():
-        if channel.route.loss_time_s is None:  # Otherwise the range that the loss has opened covers it.
+        if not _is_part_of_loss(channel, now_s):
             add_range(channel, FrameRange(hole.start, hole.stop - 1, Purpose.LIVE, now_s + REPAIR_DURATION_S))
     channel.missing_ranges = [each for each in channel.missing_ranges if _trim_range(channel, each, now_s)]
+
+
+def _is_part_of_loss(channel: Channel, now_s: float) -> bool:
+    """Return whether the range that a loss has opened covers a new hole, or has expired together with its streams.
+
+    A slow parent delivers until another replaces it, which can take longer than that range lasts.
+    """
+    loss_time_s, previous = channel.route.loss_time_s, channel.route.previous
+    if loss_time_s is None:
+        return False
+    is_delivering = previous is not None and previous.is_leaving and not previous.link.is_silent
+    return not is_delivering or now_s < loss_time_s + REPAIR_DURATION_S
 
 
 def is_frame_missing(channel: Channel, last_sequence: int, purpose: Purpose = Purpose.LIVE) -> bool:
