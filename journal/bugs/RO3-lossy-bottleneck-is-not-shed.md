@@ -5,5 +5,5 @@
 - **Cause.** The bytes paused for 0.1 s at each retransmission, which disqualified the period of 0.4 s. The longer one required a lag of 0.4 s.
 - **Fix.** Longer periods apply from a lag of 120 ms, and ignore the pauses once the lag has outlasted them.
 - **Also.** The same tester read that an emptied update queue could keep its backlog's start, and so refuse joins. It now forgets it.
-- **Cost.** None measured.
+- **Result.** In 8 throttles of each, side by side, the first `end` comes after 2.0 to 2.2 s, against 1.8 to 2.0 s in the release. But 78 streams ended against 37, and 6 of priority 1 against none.
 - **Tests.** `test_bottleneck_that_drops_packets_is_measured`, `test_backlog_ends_with_the_last_channel`.
