@@ -74,6 +74,8 @@ def test_heal_serves_the_interrupted_pairs_while_their_streams_are_open(duration
     driver = create_full_trunk()
     driver.engine.set_lost(frozenset(), frozenset({(NEAR, FAR)}))
     driver.run_for(duration_s)
+    reasons = {driver.get_refusal_reasons()[pair] for pair in WAITING_PAIRS}
+    assert reasons == {"capacity" if expected == STREAMS else "unreachable"}  # The former keeps them off a healed link.
     driver.engine.set_lost(frozenset(), frozenset())
     assert driver.settle().served_pairs == expected
 

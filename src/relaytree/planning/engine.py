@@ -733,11 +733,12 @@ class PlanningEngine:
         self._planner.precedence.mark_refusals(refusals)
         self._planner.preemption.mark_refusals(refusals, old_refusals)
         _, rows, old_rows = np.intersect1d(compute_table_keys(refusals), compute_table_keys(old_refusals), True, True)
-        if not is_full and self.plan.epoch >= self._topology_epoch:
+        if self.plan.epoch >= self._topology_epoch:
             # The values of a refusal change with every join, and a small change does not justify an update.
-            is_same = refusals["resource"][rows] == old_refusals["resource"][old_rows]
+            is_same = (refusals["resource"][rows] == old_refusals["resource"][old_rows]) & (not is_full)
             changes_mbps = abs(refusals["available"][rows] - old_refusals["available"][old_rows])
             is_same &= changes_mbps <= _MAX_REFUSAL_ERROR * refusals["required"][rows]
+            is_same |= self._planner.precedence.check_kept_refusals(refusals[rows], old_refusals[old_rows])
             refusals[rows[is_same]] = old_refusals[old_rows[is_same]]
         is_published = ~np.isin(refusals["resource"], [Resource.TRUNK, Resource.EGRESS]) | (not self._relief.is_running)
         is_published[rows] = True

@@ -217,6 +217,15 @@ class Precedence:
         is_repairing = self._hold_end_s > -math.inf and len(self._find_repairable_pairs(self._all_channels)[0])
         return nullcontext() if is_repairing else self.hold_capacity()
 
+    def check_kept_refusals(self, refusals: Table, old_refusals: Table) -> NDArray[np.bool_]:
+        """Return whether each of `old_refusals` stays in place of the same pair's row of `refusals`.
+
+        Only a refusal for capacity binds an edge. Without it, a waiting pair could join at a heal before the repairs.
+        """
+        is_kept = (refusals["resource"] == Resource.PATH) & (old_refusals["resource"] >= Resource.TRUNK)
+        is_kept &= self._network.state.flags[refusals["channel"], refusals["edge"]] & WAITING != 0
+        return np.asarray(is_kept & (is_kept.any() and self._find_held_channels().any()))
+
     def mark_refusals(self, refusals: Table) -> None:
         """Replace `capacity` by `no_publisher` for waiting pairs. That ends their edges' subscriptions, too."""
         is_marked = (refusals["resource"] >= Resource.TRUNK) & self._demand.is_off_air[refusals["channel"]]
@@ -252,6 +261,8 @@ class Precedence:
         groups = np.select([is_exempt & is_watched, is_expected, is_watched], [0, 1, 2], 3)
         with withhold_pairs(network, waiting):
             self._editor.admit_channels(users)
+            indexes = self._former_trees.keys() & short_channels.tolist()
+            self._router.former_trees |= {index: self._former_trees[index] for index in indexes}
             self._router.serve_channels(short_channels)
         if not (is_held.any() or (state.flags[pairs] & ACTIVE).any()):
             undo_log.undo_changes(index)
