@@ -66,3 +66,13 @@ def test_queue_does_not_renew_a_measured_capacity():
         estimator.record_sample(step * 5000 * 125 // 20, 0.1, OFFERED_KBPS, 9.0 + step / 20)
     assert estimator.confirm_excess(9.45)
     assert estimator.measured.get_kbps(10.0) == math.inf
+
+
+@pytest.mark.xfail(reason="RO3", strict=True)
+def test_bytes_that_a_retransmission_releases_are_no_headroom():
+    """A bottleneck passes 10 Mbit/s. Two losses hold 0.3 s of it back, and one packet arrives between their repairs."""
+    detector = BottleneckDetector()
+    for now_s, received_kbit in [(0.0, 0), (0.25, 12), (0.3, 3000)]:
+        detector.record_read(True, now_s)
+        detector.record_sample(125 * received_kbit, now_s - received_kbit / OFFERED_KBPS, now_s)
+    assert not detector.has_headroom(10_000, 0.3)
