@@ -224,6 +224,18 @@ def test_only_a_lasting_stall_fails_over_for_a_minority(duration_s, expected_ori
     assert (assignment.node, assignment.is_blocked) == (expected_origin, False)
 
 
+def test_failover_for_the_majority_follows_when_the_backup_has_a_keyframe():
+    trunks = dict.fromkeys([(ORIGIN, NEAR), (ORIGIN, FAR), (BACKUP, FAR)], LARGE_MBPS)
+    driver = create_driver(trunks, {"backup_origin": BACKUP})
+    request_pairs(driver, [(0, NEAR)])
+    request_pairs(driver, [(0, FAR)], 1000)
+    report_publishers(driver, BACKUP, [0], keyframeless_channels=(0,))
+    driver.engine.set_lost(frozenset(), frozenset({(ORIGIN, FAR)}))
+    assert driver.settle().served_pairs == {(0, NEAR)}
+    report_publishers(driver, BACKUP, [0])
+    assert driver.settle(0).served_pairs == {(0, FAR)}
+
+
 @pytest.mark.parametrize("direct_price", [0.1, 5])
 def test_preemption_takes_the_path_with_the_fewest_viewers(direct_price):
     trunks = {(ORIGIN, FAR): ONE_CHANNEL_MBPS, (ORIGIN, NEAR): ONE_CHANNEL_MBPS, (NEAR, FAR): LARGE_MBPS}

@@ -150,6 +150,8 @@ class OriginFailover:
         self._shed_sources: dict[int, tuple[int, ...]] = {}  # By reporting node.
         self._return_times_s: dict[int, float] = {}  # By channel: until when a shortage does not move it again.
         self._declined_failovers: dict[int, float] = {}  # By silent channel: the time of the successor's next trial.
+        # By channel whose successor awaits a keyframe: that origin, and the edges that a fault has interrupted.
+        self._deferred_failovers: dict[int, tuple[int, NDArray[np.intp]]] = {}
         self._unresponsive_origins: frozenset[int] = frozenset()
         # By active origin that misses its pings: the long links that its successors' routes use, by node indexes.
         self._failover_links: dict[int, set[tuple[int, int]]] = {}
@@ -274,6 +276,7 @@ class OriginFailover:
             self.closed_origins -= {report.node}
         is_stop_changed = report.is_draining != (old_report is not None and old_report.is_draining)
         is_switching = bool(self._switchovers.idle_trunks) or self.has_running_switchover()
+        is_switching |= bool(self._deferred_failovers)
         return channels != old_channels or is_stop_changed or is_switching or report.is_epoch_lost
 
     def _is_publishing(self, plan: Plan, origin: int) -> bool:
@@ -312,6 +315,7 @@ class OriginFailover:
             or self.closed_origins != inputs.plan.directives.closed_origins
             or self.update_readiness(inputs)
             or self._has_untried_offers()
+            or any(not self._is_keyframeless(index, node) for index, (node, _) in self._deferred_failovers.items())
             or bool(self._find_ready_offers(inputs))
             or bool(self._find_changes(inputs) or self._select_untried(inputs, self._find_limited_channels(inputs)))
         )
@@ -528,6 +532,7 @@ class OriginFailover:
         """
         planner, plan = inputs.planner, inputs.plan
         state, (successors, channels, edges) = planner.network.state, self._find_reachable_pairs(inputs)
+        deferred_failovers, self._deferred_failovers = self._deferred_failovers, {}
         if not len(channels):
             return set()
         has_new_loss = not (inputs.lost_nodes <= plan.lost_nodes and inputs.lost_trunks <= plan.lost_trunks)
@@ -539,8 +544,16 @@ class OriginFailover:
             and successors[index] not in inputs.drained_nodes
         ]
         is_interrupted = (has_new_loss | np.isin(channels, grown_channels)) & ~_check_refused(plan, channels, edges)
+        for index, (_, deferred_edges) in deferred_failovers.items():
+            rows = np.flatnonzero(channels == index)
+            is_interrupted[rows] |= np.isin(edges[rows], deferred_edges)
         candidates = set(channels[is_interrupted & ~has_path].tolist())
         channels, edges = channels[is_interrupted], edges[is_interrupted]
+        self._deferred_failovers = {
+            index: (successors[index], edges[channels == index])
+            for index in np.unique(channels).tolist()
+            if self._is_keyframeless(index, successors[index])
+        }
         candidates |= _select_trial_channels(planner, channels)
         candidates |= {
             index
@@ -593,14 +606,17 @@ class OriginFailover:
         self._return_times_s |= dict.fromkeys(moved, now_s + MIN_RETENTION_S)
         return moved
 
+    def _is_keyframeless(self, index: int, origin: int) -> bool:
+        return index in self._reports[origin].keyframeless_channels
+
     def _fail_over(
         self, inputs: OriginInputs, successors: Mapping[int, int], condition: MoveCondition, can_preempt: bool = False
     ) -> set[int]:
-        """A working origin is not stopped for a successor that cannot start. A planned switchover follows instead."""
+        """A working origin is not stopped for a successor that cannot start. The trial follows at its keyframe."""
         successors = {
             index: node
             for index, node in successors.items()
-            if index not in self._reports[node].keyframeless_channels
+            if not self._is_keyframeless(index, node)
             or self._get_assignment(inputs, index).node in self._unresponsive_origins
         }
         moved = try_moves(inputs.planner, successors, condition, is_kept=True, can_preempt=can_preempt)
