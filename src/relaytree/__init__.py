@@ -1,3 +1,3 @@
 """An overlay that carries live channels from origins to edges over cheap, delay-bounded trees."""
 
-__version__ = "0.2.0"
+__version__ = "0.3.0"
