@@ -120,3 +120,10 @@ async def test_backup_with_a_slate_does_not_displace_radio(encoders, arguments):
     assert encoders.input.get_video_state(3) is None
     encoders.connect_encoder("backup")
     assert encoders.run_until(30) == {"main"}
+
+
+async def test_inactive_origin_does_not_report_slides_as_missing_pictures(monkeypatch):
+    encoders = Encoders(monkeypatch, OTHER_NODE)
+    encoders.connect_encoder("main", picture_step=FPS)
+    encoders.run_until(9)
+    assert encoders.data_plane.is_flowing and encoders.input.get_video_state(9) is None

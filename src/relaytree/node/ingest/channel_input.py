@@ -117,6 +117,7 @@ class ChannelInput:
         self._descriptor = data_plane.plan.get_descriptor(channel)
         self._declared_interval_s = 1 / data_plane.plan.directory.channels[channel].fps
         self._release_time_s = math.inf
+        self._slide_end_s = -math.inf  # Until then a publisher's latest slide counts as a picture.
         self._is_radio = False  # Of the published stream.
         self._television_end_s = -math.inf  # Until then a publisher's motion video makes the channel television.
         # As of the latest publisher. A new declaration describes the next stream better than that one's measurement.
@@ -140,6 +141,8 @@ class ChannelInput:
             self._is_radio = segment.is_radio and self._data_plane.plan.can_publish(self._channel)
         if segment.is_motion_video:
             self._television_end_s = now_s + SILENCE_TIMEOUT_S
+        elif segment.has_picture:
+            self._slide_end_s = now_s + SILENCE_TIMEOUT_S
         if segment.has_picture or now_s >= self._television_end_s or not segment.has_media:
             return segment.has_media
         if self._is_radio and publisher is self._selected:
@@ -148,11 +151,11 @@ class ChannelInput:
         return not has_backup_origin and all(other is publisher for other in self.publishers.values())
 
     def get_video_state(self, now_s: float) -> bool | None:
-        """Return the channel's entry of `NodeReport.has_video`. Records and published radio have none."""
+        """Return the channel's entry of `NodeReport.has_video`. Records, slides and published radio have none."""
         if now_s < self._television_end_s:
             return True
         is_transport_stream = {publisher.is_transport_stream for publisher in self.publishers.values()} == {True}
-        return False if is_transport_stream and not self._is_radio else None
+        return False if is_transport_stream and not self._is_radio and now_s >= self._slide_end_s else None
 
     def is_keyframeless(self, now_s: float) -> bool:
         """Return whether the channel belongs in `NodeReport.keyframeless_channels`."""
