@@ -15,6 +15,8 @@ omits the old ones. The first version did so after any absence. A second tester 
 A short last segment used to be a gap for Chromium's player. Listing it stopped that player in 6 of 12 channels (RE5, by the second tester):
 all those whose `EXTINF` was under 1 s, even if nothing followed. With the same bytes and an `EXTINF` of 1.2 s, all 12 played. So its playlist lists such a segment with 0.6 target durations.
 
+A series of them still stopped it (LE1, by a third tester, a model). So the segment is a gap, as before, if the same origin continues within 1 s, and that playlist lists it 1 s late.
+
 **Cost.** After a longer absence, a new session waits for three segments at a warm edge too. ffmpeg exits after 15 s without a publisher.
 
 **Test.** `test_last_pictures_of_a_publication_are_listed_and_its_playlist_then_expires` and `test_waiting_request_is_refused_when_the_publisher_leaves` in

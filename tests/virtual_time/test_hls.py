@@ -527,21 +527,26 @@ async def read_like_ffmpeg(session, clip_path):
     await asyncio.sleep(WARM_UP_S)
     url = urljoin((await session.open_session("edge-1"))[0], "segments.m3u8")
     recording, indexes = session.follow((await session.open_session("edge-1"))[0], is_low_latency=False), []
+    start_time_s = time.monotonic()
     for count in range(11):
+        await asyncio.sleep(start_time_s + 2 * count - time.monotonic())
         if count == 2:
             session.tasks.append(asyncio.create_task(session.injector.terminate_process("node:origin-1")))
-        listed = list_segment_numbers(parse_playlist((await fetch(session.http, url))[1].decode()))
-        if index := min((key for key in listed if key > indexes[-1]), default=None) if indexes else max(listed) - 2:
-            assert (await fetch(session.http, urljoin(url, f"{index}.ts")))[0] == 200
-            indexes.append(index)
-        await asyncio.sleep(2)
+        while True:
+            listed = list_segment_numbers(parse_playlist((await fetch(session.http, url))[1].decode()))
+            if index := min((key for key in listed if key > indexes[-1]), default=None) if indexes else max(listed) - 2:
+                break
+            await asyncio.sleep(1)  # Half a target duration (RFC 8216, 6.3.4).
+        assert (await fetch(session.http, urljoin(url, f"{index}.ts")))[0] == 200
+        indexes.append(index)
+    await asyncio.sleep(2)
     return indexes, sorted(int(name.removesuffix(".ts")) for name in recording.media)
 
 
 def test_real_time_player_skips_no_segment_at_a_switchover(tmp_path, clip_path):
     indexes, all_indexes = simulate(tmp_path, 35, read_like_ffmpeg, clip_path)
     assert indexes == [index for index in all_indexes if indexes[0] <= index <= indexes[-1]]
-    assert len(indexes) >= 10 and indexes[-1] > indexes[0] + 20
+    assert len(indexes) == 11 and indexes[-1] > indexes[0] + 20
 
 
 async def return_to_second_edge(session, clip_path):

@@ -234,15 +234,15 @@ def test_end_of_a_publication_lists_the_same_last_pictures_as_a_later_discontinu
     frames = origin.publish_all(pictures[picture_count:] if is_same_publisher else list_pictures(8))
     for index, frame in enumerate(frames):
         if index == picture_count:
-            ended.end_publication(0.0)
+            for silence_s in 0.0, 1.0:
+                ended.end_publication(silence_s)
             last_name = list_media_names(read_playlist(ended))[-1]
             assert int.from_bytes(read_resource(ended, last_name)[-4:]) == picture_count - 1
             assert not ended.is_startable and read_playlist(ended).segments[-1].duration >= 1.2
         ended.write_frame(frame)
         unaware.write_frame(frame)
         if index >= picture_count:
-            for name in "media.m3u8", "segments.m3u8":
-                assert read_resource(ended, name) == read_resource(unaware, name)
+            assert read_resource(ended, "media.m3u8") == read_resource(unaware, "media.m3u8")
     for name in last_name, *list_media_names(read_playlist(ended)):
         assert read_resource(ended, name) == read_resource(unaware, name)
     assert ended.is_startable
@@ -260,6 +260,19 @@ def test_new_session_starts_with_an_ended_publication_only_after_a_reconnection(
         packager.write_frame(origin.frames[0][-1])
         assert packager.is_startable == (index >= expected_start_index)
     assert set(old_names).isdisjoint(list_media_names(read_playlist(packager))) == (absence_s > 15)
+
+
+@pytest.mark.parametrize("is_end_known", [False, True])
+def test_short_end_of_a_clip_is_only_ever_a_gap_for_chromium_if_the_next_follows_at_once(is_end_known):
+    origin, packager = Origin(), create_packager()
+    for frame in (frames := list(origin.publish_all(list_pictures(8.6)))):
+        packager.write_frame(frame)
+    names, origin.publishers[0] = list_media_names(read_playlist(packager)), object()
+    if is_end_known:
+        packager.end_publication(0.0)
+    assert list_media_names(read_playlist(packager)) == names
+    packager.write_frame(origin.publish_all(list_pictures(0.04))[len(frames)])
+    assert read_playlist(packager).segments[-1].gap_tag
 
 
 def test_former_origin_is_listed_until_the_player_has_its_last_segment():

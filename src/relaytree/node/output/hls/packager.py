@@ -27,6 +27,7 @@ WHOLE_SEGMENT = 1 << 32  # A part index above every real one.
 # While the feed repairs a failure or has no publisher, a playlist that does not block stays available for this long.
 # Most players exit at an error, but wait for an unchanged playlist.
 STALE_PLAYLIST_DURATION_S = 15.0
+_RECONNECTION_TIMEOUT_S = 1.0  # A publication that follows sooner belongs to the same playout.
 _MAX_FORMER_WINDOW_COUNT = 3
 _MAX_SEGMENT_LEAD = 2  # A blocking reload may ask for this many segments beyond the last one.
 # Without leading zeros, so that no other spelling bypasses a worker's cache.
@@ -217,11 +218,16 @@ class Packager:
 
     def end_publication(self, silence_s: float) -> None:
         """List the last frames of a publisher that is absent. The latest part was listed `silence_s` ago."""
-        if self._early_frames is None and self._window is not None and not self._window.is_closed:
-            with self._discard_windows_on_exception():
-                self._window.close(silence_s)
-            self._playlists = {}
-            self._handle_change()
+        if self._early_frames is not None or (window := self._window) is None:
+            return
+        if window.is_closed and not (window.segments[-1].is_end_recent and silence_s >= _RECONNECTION_TIMEOUT_S):
+            return
+        with self._discard_windows_on_exception():
+            was_open = not window.is_closed
+            window.close(silence_s)
+            window.segments[-1].is_end_recent = was_open and window.segments[-1].is_last
+        self._playlists = {}
+        self._handle_change()
 
     def write_lateness(self, lateness: LatePayload) -> None:
         """A playlist has no such tag. Its dates show the lateness."""

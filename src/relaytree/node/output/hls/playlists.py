@@ -81,14 +81,18 @@ def _create_placeholder(segment: Segment, duration_us: int) -> Segment:
     return placeholder
 
 
+def _is_short(window: SegmentWindow, segment: Segment) -> bool:
+    return 2 * segment.duration_us < 10**6 * window.target_duration_s
+
+
 def _is_remainder(window: SegmentWindow, segment: Segment) -> bool:
     """Return whether an interruption has cut the complete `segment` short.
 
     It is listed only after the interruption. If Chromium's player has stalled by then, so little media before a hole
-    does not restart it.
+    does not restart it. A series of such segments, as from a playout of clips, stops that player too.
     """
-    is_short = 2 * segment.duration_us < 10**6 * window.target_duration_s
-    return any(part.data is None for part in segment.parts) or (is_short and segment.is_last and segment.is_overdue)
+    is_cut = segment.is_last and segment.is_interrupted and _is_short(window, segment)
+    return is_cut or any(part.data is None for part in segment.parts)
 
 
 def _get_listed_duration_s(window: SegmentWindow, segment: Segment, playlist_format: PlaylistFormat) -> float:
@@ -132,6 +136,8 @@ def render_media_playlist(
     remaining_us = sum(segment.duration_us for segment in segments)
     for segment in segments:
         if segment.index == open_index and not (has_parts and segment.parts):
+            break
+        if is_local and segment.is_end_recent and _is_short(window, segment):  # It may still become a gap.
             break
         lines.append("#EXT-X-DISCONTINUITY\n" * (segment.is_discontinuity or (is_local and segment.follows_loss)))
         if playlist_format.is_fmp4 and map_name != (map_name := get_initialization_name(segment)):

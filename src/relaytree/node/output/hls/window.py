@@ -43,7 +43,8 @@ class Segment:
     follows_loss: bool = False  # Its timestamps jump over a gap at this edge, without a discontinuity of the origin.
     loss_count: int = 0  # Of the window's segments with `follows_loss`, up to this one.
     is_last: bool = False  # Of its publication, its timeline or its origin.
-    is_overdue: bool = False  # Its end became known only after an outage.
+    is_interrupted: bool = False  # Its end became known only after an outage, or the same origin continued at once.
+    is_end_recent: bool = False  # Its publication has just ended, so `is_interrupted` may still become True.
     is_pending: bool = False  # Its parts are from an outline, and lack their media.
     keyframe_start: bytes = b""  # Of the latest keyframe that began a segment.
     audio: AudioTrack = NO_AUDIO_TRACK
@@ -166,7 +167,8 @@ class SegmentWindow:
         elif has_open_part:
             self._close_part(self._estimate_open_duration_us())
         if stamp.segment_index > segment_index:
-            segment.is_overdue |= not self.is_closed and self.measure_silence_s(frame) > self.target_duration_s
+            segment.is_interrupted |= segment.is_end_recent or not self.is_closed
+            segment.is_end_recent = False
             self._add_missing_segments(stamp, is_continuous)
         if self.is_closed and self.measure_silence_s(frame) > _MAX_RECONNECTION_TARGET_COUNT * self.target_duration_s:
             self._publication_start_index = stamp.segment_index
@@ -186,11 +188,12 @@ class SegmentWindow:
     def close(self, silence_s: float = 0.0) -> None:
         """End the last segment, `silence_s` after the latest stamp. A later discontinuity would do the same."""
         if self.is_closed:
+            self.segments[-1].is_end_recent = False
             return
         if self._chunks is not None:
             self._close_part(self._estimate_open_duration_us())
         self.is_closed = self.segments[-1].is_last = True
-        self.segments[-1].is_overdue = silence_s > self.target_duration_s
+        self.segments[-1].is_interrupted = silence_s > self.target_duration_s
         if not self.segments[-1].parts and len(self.segments) > 1:
             self.segments.pop()
 
