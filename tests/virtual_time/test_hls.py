@@ -110,7 +110,8 @@ async def start_at_each_edge(session, clip_path):
 
 
 def test_cold_edges_start_from_the_origins_history_and_serve_the_publishers_bytes(tmp_path):
-    options = sources.VIDEO_OPTIONS.replace("300k", "2600k")
+    # The frame sizes of x264 depend on its thread count, which by default follows the CPUs. 11 is its maximum here.
+    options = sources.VIDEO_OPTIONS.replace("300k", "2600k") + " -threads 11"
     clip_path = sources.encode_clip(tmp_path / "clip.ts", 25, options, "640x360")
     start_durations_s, recordings, records = simulate(tmp_path, 20, start_at_each_edge, clip_path, bitrate_kbps=2900)
     assert max(start_durations_s) < 1.0
