@@ -12,11 +12,13 @@ optional headroom, and its first part also the join headroom. Speculative rate t
 they are levels, toward which later classes count. A lease with a term but no sizes has no free part, so it still includes the optional headroom, and room for three times a channel's rate.
 Without that room, a stall of 2.5 s on a trunk with one channel ended its stream. With one channel's rate, a resume after an edge's crash was refused (RC5).
 
-A second tester (RC3) showed that a stall of 4 s still raised a lease: its backlog left a floor for 15 s. A floor now counts once it has lasted for 20 s.
+A second tester (RC3) showed that a stall of 4 s still raised a lease: its backlog left a floor for 15 s. Counting a floor only after 20 s was tried and undone: a third tester (LC4) showed that
+aligned keyframes were then late for 24 to 50 s without any fault. **That part stays open.** With one channel of 4 Mbit/s, a lease without sizes rises to 18.8 Mbit/s instead of staying under 17.
+The sender should tell a single burst from a recurring one.
 
-**Cost.** A true floor has only the leased rate for its first 20 s. A backlog behind a nearly full lease passes more slowly, as on a nearly full trunk, and its stream ends if it stays late for 10 s. A lease without sizes and with few channels is up to three channels larger.
+**Cost.** A backlog behind a nearly full lease passes more slowly, as on a nearly full trunk, and its stream ends if it stays late for 10 s. A lease without sizes and with few channels is up to three channels larger.
 A size that is nearly full gets no such room, because the next one can cost ten times as much; that is the known issue RC3. A release that is overdue still counts, also if it was temporary rate,
 because a viewer would otherwise be refused.
 
-**Test.** `test_temporary_rate_uses_only_what_is_leased` and `test_only_a_lasting_floor_raises_a_lease` in `tests/planning/test_leases.py`, and
+**Test.** `test_temporary_rate_uses_only_what_is_leased` and `test_floor_raises_a_lease_at_once` in `tests/planning/test_leases.py`, and
 `test_backlog_of_a_stall_passes_within_the_lease` in `tests/virtual_time/test_leases.py`.

@@ -10,7 +10,7 @@ from relaytree.model.plan_delta import apply_delta, compute_delta, compute_snaps
 from relaytree.model.reports import NodeReport
 from relaytree.model.sizing import Descriptor
 from relaytree.planning.bill import compute_plan_bill, list_leases
-from relaytree.planning.capacity.leases import HOLD_DURATION_S, MIN_LASTING_FLOOR_S
+from relaytree.planning.capacity.leases import HOLD_DURATION_S
 from relaytree.planning.settings import PlannerSettings
 from relaytree.planning.tables.saved_state import decode_state, encode_state
 from relaytree.planning.tariffs import Tariffs
@@ -155,16 +155,13 @@ def test_temporary_rate_uses_only_what_is_leased(sizes_mbps, limits_kbps):
     assert get_lease(driver.plan).term_end_time_s == lease.term_end_time_s
 
 
-@pytest.mark.parametrize(("duration_s", "expected_mbps"), [(16, [10]), (MIN_LASTING_FLOOR_S + 31, [10, 1000])])
-def test_only_a_lasting_floor_raises_a_lease(duration_s, expected_mbps):
+def test_floor_raises_a_lease_at_once():
     driver = EngineDriver(create_leased_topology(lease_sizes_mbps=(10, 1000), min_term_s=1000), FEW_PAIRS, SETTINGS)
     driver.settle()
     links = driver.plan.links
     driver.engine.set_floors(0, dict.fromkeys(links["target"][links["source"] == 0].tolist(), 12_000))
-    driver.run_for(duration_s)
-    driver.engine.set_floors(0, {})
-    driver.settle(40)
-    assert list_leased_rates_mbps(driver.results) == expected_mbps
+    driver.run_for(1)
+    assert list_leased_rates_mbps(driver.results) == [10, 1000]
 
 
 def test_lease_without_sizes_has_room_for_the_replay_of_a_resume():

@@ -50,7 +50,14 @@ def test_promises_hold_and_the_report_charges_the_leases(tmp_path, script):
 
 
 @pytest.mark.parametrize("stall_s", [2.5, 4.0])
-@pytest.mark.parametrize(("sizes_mbps", "max_lease_mbps"), [((100, 1000), 100), ((15, 1000), 15), ((), 17)])
+@pytest.mark.parametrize(
+    ("sizes_mbps", "max_lease_mbps"),
+    [
+        ((100, 1000), 100),
+        ((15, 1000), 15),
+        pytest.param((), 17, marks=pytest.mark.xfail(reason="OF1", strict=True, raises=AssertionError)),
+    ],
+)
 def test_backlog_of_a_stall_passes_within_the_lease(tmp_path, sizes_mbps, max_lease_mbps, stall_s):
     trunk = replace(create_trunk(0, 1, capacity_mbps=10_000), lease_sizes_mbps=sizes_mbps, min_term_s=86400)
     demand, stall = np.array([(0, 0, 1, 1)], DEMAND_DTYPE), Operation(5.1, "stall", "channel:channel-0", stall_s)
@@ -63,7 +70,6 @@ def test_backlog_of_a_stall_passes_within_the_lease(tmp_path, sizes_mbps, max_le
     assert stream.delays_s[-1] < stream.pair.delay_bound_s
 
 
-@pytest.mark.xfail(reason="RC3", strict=True, raises=AssertionError)
 def test_stream_survives_a_backlog_behind_a_nearly_full_lease(tmp_path):
     trunk = replace(create_trunk(0, 1, capacity_mbps=10_000), lease_sizes_mbps=(5, 1000), min_term_s=86400)
     demand, stall = np.array([(0, 0, 1, 1)], DEMAND_DTYPE), Operation(5.1, "stall", "channel:channel-0", 4.0)

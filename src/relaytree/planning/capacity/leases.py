@@ -8,8 +8,7 @@ The target is the larger of the commitment and the *ordered* rate, which the pla
 
 import numpy as np
 
-from relaytree.model.link_floor import WINDOW_S
-from relaytree.model.plan import LEASE_DTYPE, Plan, Table, compute_pair_keys
+from relaytree.model.plan import LEASE_DTYPE, Plan, Table
 from relaytree.planning.steiner.graph import Floats
 from relaytree.planning.tables.network import Network
 from relaytree.planning.tables.saved_state import SavedLease, decode_state
@@ -18,18 +17,15 @@ HOLD_DURATION_S = 120.0
 # A lower lease suffices only while the promised rates leave this share of it free.
 _FALL_MARGIN = 0.02
 _MIN_PREPAID_TERM_S = 3600.0
-# The floor that a single burst leaves, such as a publisher's backlog, ends sooner.
-MIN_LASTING_FLOOR_S = 8 * WINDOW_S
 
 
 class Leases:
-    """Call `limit_reservations` and then `record_reservations` for each epoch. The plan has the leases' state."""
+    """Call `limit_reservations` and then `record_reservations` for each epoch. All its state is in the plan."""
 
     def __init__(self, network: Network) -> None:
         self._network, self._tariffs, trunks = network, network.tariffs, network.trunks
         self._order = np.lexsort((trunks["target_site"], trunks["source_site"]))
         self._unix_time_s = 0.0
-        self._floor_start_times_s: dict[int, float] = {}  # By the link's key.
         self._clear_leases()
 
     def _clear_leases(self) -> None:
@@ -63,16 +59,6 @@ class Leases:
 
     def set_time(self, unix_time_s: float) -> None:
         self._unix_time_s = unix_time_s
-
-    def select_lasting_floors(self, floor_kbps: Floats) -> Floats:
-        """Return `floor_kbps`, by link, without the floors that are younger than `MIN_LASTING_FLOOR_S`."""
-        rows, links, now_s = np.flatnonzero(floor_kbps), self._network.links, self._unix_time_s
-        keys = compute_pair_keys(links["source"][rows], links["target"][rows]).tolist()
-        self._floor_start_times_s = {key: self._floor_start_times_s.get(key, now_s) for key in keys}
-        ages_s = now_s - np.array([self._floor_start_times_s[key] for key in keys])
-        lasting_kbps = floor_kbps.copy()
-        lasting_kbps[rows[ages_s < MIN_LASTING_FLOOR_S]] = 0
-        return lasting_kbps
 
     def limit_reservations(self, required_kbps: Floats) -> Floats:
         """Return the most that each trunk may reserve, given the rates that its lease must cover."""

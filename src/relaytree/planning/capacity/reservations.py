@@ -291,11 +291,10 @@ def _limit_to_leases(network: Network, leases: Leases, epoch: int, rows: Positio
     return leases.limit_reservations(required_kbps)
 
 
-def _request_lasting_rates(leases: Leases, inputs: RateInputs, rows: Positions) -> Indexes:
+def _request_lasting_rates(inputs: RateInputs, rows: Positions) -> Indexes:
     """Return the requests of the links `rows` without temporary rate, which must not raise a lease."""
     requests, no_rates_kbps = np.empty((len(inputs.links), COLUMN_COUNT), np.int32), np.zeros(len(inputs.links))
-    floor_kbps = leases.select_lasting_floors(inputs.floor_kbps)
-    inputs = inputs._replace(floor_kbps=floor_kbps, replay_kbps=no_rates_kbps, resume_kbps=no_rates_kbps)
+    inputs = inputs._replace(replay_kbps=no_rates_kbps, resume_kbps=no_rates_kbps)
     request_rates(inputs, rows, requests, np.zeros(len(inputs.resources)))
     return requests[rows]
 
@@ -326,9 +325,7 @@ def _grant_requests(network: Network, leases: Leases, epoch: int, inputs: RateIn
         return table
 
     if network.tariffs.has_leases:
-        max_kbps = _limit_to_leases(
-            network, leases, epoch, rows, divide_rows(_request_lasting_rates(leases, inputs, rows))
-        )
+        max_kbps = _limit_to_leases(network, leases, epoch, rows, divide_rows(_request_lasting_rates(inputs, rows)))
         leased_kbps[trunks] = np.minimum(leased_kbps[trunks], max_kbps)
         optional_kbps[trunks] = np.where(network.tariffs.has_sizes, leased_kbps[trunks], capacities_kbps[trunks])
     divide_rows(full_requests)
