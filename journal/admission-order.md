@@ -30,11 +30,29 @@ most valuable victim of the last one, which finds a dearer path with fewer viewe
 | 11 of 100, with second paths and `apply` during a cut | New trees did not fit where the old ones had, so a drain was refused and a failover ended streams. `apply` forgot the hold. | A channel on a nearly full trunk keeps its site tree, and the new planner copies the state. |
 | 3 of 150 | The same at a heal. A preemption of an open stream without a publisher was undone for an event. | The trees of interrupted channels are kept for 2 s. |
 | 2 of 200 | A waiting pair preempted before an interrupted one of its priority. A failover after a cut had lost the former tree. | |
+| 4 of over 150 | A relief moved an admitted channel onto held capacity. A trial that had to withdraw waiting pairs forgot the former trees. | Both are fixed, except one sequence under Limits. |
 
 My first attempt at keeping a tree gave it to the Steiner solver as its start. The solver drops subtrees that have no path to the root, so nothing changed. It now only connects their tops.
 
+My second always kept the old tree. That raised curlew's bill after the loss of an origin by up to 5.7%, so new trees are now tried first.
+
+Seeds 40000 to 40399 then kept the invariants. All these searches had a 67th of the packer's step budget, which otherwise takes over half of their time.
+
+## Cost
+
+| on curlew, one vCPU | 9b0c0df9 | after |
+| --- | --- | --- |
+| bill / bound with live VBR, `outage/seed-202`, 600 s | 1.580 (60,046) | 1.580 (60,046) |
+| first plan; full plan, three repeats | 3.16 to 3.25 s; 0.49 to 0.50 s | 3.12 to 3.32 s; 0.50 s |
+| epoch for 24 s of demand | 53 to 57 ms | 56 to 58 ms |
+| repair of the busiest relay; of the largest site | 78 to 82 ms; 0.24 to 0.25 s | 81 to 94 ms; 0.25 s |
+| failover of each origin site | 0.18 to 0.28 s, three runs | 0.21 to 0.25 s, one run |
+
+These runs precede the last corrections of the hold and the failover. Ten times the size was not measured.
+
 ## Limits
 
+- Repairs can fill the path of a stream that found no detour. At the heal it then waits for their moves, and can end (seed 20092).
 - A new leader does not know the held capacity, and takes the pairs that the saved plan refuses for waiting ones. So a change of leader within the 2 s of a fault can still cost a stream its place.
 - Nodes admit joins themselves. If one wins the race with a repair on a healed link, both pairs are admitted, and the link decides.
 - A planned switchover preempts nothing. A drain is refused instead.

@@ -8,7 +8,8 @@ carry, which 9b0c0df9 had kept. After an encoder's reconnection, a waiting chann
 **Cause.** An origin ends the streams of a silent channel whose other origin has a publisher, because it assumes that no planner has answered. FA14's script stalls for only 1 s.
 
 **Fix.** The assignment of a declined failover is blocked, and its origin then sends plain keepalives while it has a leader. The successor must keep
-most viewers only in the first trial. About 1 s after the last frame, any viewer suffices.
+most viewers only in the first trial. About 1 s after the last frame, any viewer suffices. The same trial applies to a stall during a
+blocked drain or `apply`, which had moved the channel at once (LC3).
 
 **Cost.** A silence of over 1 s ends the streams that the successor cannot carry, if it can carry any.
 

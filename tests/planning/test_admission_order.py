@@ -211,17 +211,20 @@ def test_silent_channel_fails_over_only_once_its_successor_has_capacity(stalled_
 
 
 @pytest.mark.parametrize(("duration_s", "expected_origin"), [(0.4, ORIGIN), (0.6, BACKUP)])
-def test_only_a_lasting_stall_fails_over_for_a_minority(duration_s, expected_origin):
+@pytest.mark.parametrize("is_drained", [False, True])
+def test_only_a_lasting_stall_fails_over_for_a_minority(duration_s, expected_origin, is_drained):
     trunks = dict.fromkeys([(ORIGIN, NEAR), (ORIGIN, FAR), (BACKUP, NEAR)], LARGE_MBPS) | {(BACKUP, FAR): 0.5}
     driver = create_driver(trunks, {"backup_origin": BACKUP})
     request_pairs(driver, [(0, NEAR)], 10)
     request_pairs(driver, [(0, FAR)], 100)
+    driver.engine.set_directives(Directives(drained_nodes=frozenset([ORIGIN] * is_drained)))
+    driver.settle()
     report_publishers(driver, ORIGIN, [], stalled_channels=(0,))
     driver.run_for(duration_s)
     report_publishers(driver, ORIGIN, [0])
     driver.run_for(0.1)
     assignment = driver.plan.origin_assignments[0]
-    assert (assignment.node, assignment.is_blocked) == (expected_origin, False)
+    assert (assignment.node, assignment.is_blocked) == (expected_origin, is_drained and expected_origin == ORIGIN)
 
 
 def test_failover_for_the_majority_follows_when_the_backup_has_a_keyframe():

@@ -150,6 +150,7 @@ class OriginFailover:
         self._shed_sources: dict[int, tuple[int, ...]] = {}  # By reporting node.
         self._return_times_s: dict[int, float] = {}  # By channel: until when a shortage does not move it again.
         self._declined_failovers: dict[int, float] = {}  # By silent channel: the time of the successor's next trial.
+        self._retried_failovers: set[int] = set()  # Those whose time has come in the current step.
         # By channel whose successor awaits a keyframe: that origin, and the edges that a fault has interrupted.
         self._deferred_failovers: dict[int, tuple[int, NDArray[np.intp]]] = {}
         self._unresponsive_origins: frozenset[int] = frozenset()
@@ -339,7 +340,8 @@ class OriginFailover:
             self._tried_counts.clear()
         declined, now_s = self._declined_failovers, inputs.planner.editor.now_s
         self._declined_failovers = {index: time_s for index, time_s in declined.items() if now_s < time_s}
-        self._has_other_changes |= len(self._declined_failovers) < len(declined)
+        self._retried_failovers = declined.keys() - self._declined_failovers.keys()
+        self._has_other_changes |= bool(self._retried_failovers)
         has_moved = bool(self._move_failing_channels(inputs) | self._move_shed_channels(inputs))
         old_limited_channels = self._limited_channels
         self._update_limited_channels(inputs)
@@ -430,10 +432,11 @@ class OriginFailover:
         current, channel = self._get_assignment(inputs, index), inputs.planner.network.topology.channels[index]
         if assignment.node == current.node or (active := self._get_state(inputs, index, current.node, {})).is_lost:
             return False
-        # A silent rendition follows its program by a switchover, which has no trial of its own.
-        is_following = active.is_limited and active.has_publisher is False and current.switchover is None
+        # A silent channel leaves for its program, a drain or an `apply` by a switchover that has no trial of its own.
+        is_silent = active.has_publisher is False and current.switchover is None
         is_staying_allowed = not active.is_drained and current.node in (channel.origin, channel.backup_origin)
-        return assignment.is_failover or (is_following and is_staying_allowed)
+        is_following = active.is_limited and is_staying_allowed
+        return assignment.is_failover or (is_silent and (is_following or active.may_resume))
 
     def _find_successors(self, inputs: OriginInputs, indexes: Iterable[int], **fields: bool) -> dict[int, int]:
         """Return the successor of each of the channels `indexes` that has one with a publisher."""
@@ -663,7 +666,7 @@ class OriginFailover:
             if self._is_optional_failover(inputs, index, assignment)
             and planner.network.state.channels["served_count"][index]
         }
-        first_trials = {index for index in successors if not self._get_assignment(inputs, index).is_blocked}
+        first_trials = successors.keys() - self._retried_failovers
 
         def is_carried(channel: int, was_served: NDArray[np.bool_], is_served: NDArray[np.bool_]) -> bool:
             ended_count = viewer_counts[channel, was_served & ~is_served].sum()
