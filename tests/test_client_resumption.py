@@ -471,3 +471,25 @@ async def test_gap_after_a_pause_is_yielded_only_if_the_next_edge_lacks_its_fram
     expected = [1, 2, 3, 4, 5] if next_edge == "has_frames" else [1, 2, 3, 5]
     async with follow_scripted_edges(send_paused_stream, send_next_stream) as records:
         assert [(await anext(records)).sequence for _ in expected] == expected
+
+
+async def test_silence_counts_toward_the_wait_for_a_gaps_frames():
+    """LE2. The next edge never answers, and the paused one resumes after most of the time for that answer."""
+    move_requested, gap_times_s = asyncio.Event(), []
+
+    async def send_paused_stream(request):
+        response = await start_stream(request, encode_frames(1))
+        await move_requested.wait()
+        await asyncio.sleep(0.8)
+        gap_times_s.append(time.monotonic())
+        gap = encode_record(RecordKind.GAP, msgspec.json.encode(GapPayload(2, "upstream_failure")), sequence=2)
+        await response.write(gap + encode_frames(3))
+        await asyncio.Future()
+
+    async def send_nothing(_request):
+        move_requested.set()
+        await asyncio.Future()
+
+    async with follow_scripted_edges(send_paused_stream, send_nothing) as records:
+        assert [(await anext(records)).sequence for _ in range(3)] == [1, 2, 3]
+        assert time.monotonic() - gap_times_s[0] < 0.7

@@ -45,8 +45,9 @@ DEFAULT_SILENCE_TIMEOUT_S = 2.5
 # After this share of the timeout, `follow_channel` also asks the next edge, so that it is live again within 2 s.
 _FAILOVER_SILENCE_SHARE = 0.4
 _FAILOVER_CHECK_INTERVAL_S = 0.05
-# A gap within the first duration after a silence waits up to the second for another edge, which may have its frames.
-_GAP_AFTER_SILENCE_S, _GAP_RECOVERY_TIMEOUT_S = 0.5, 1.0
+# A gap within the first duration after a silence waits for another edge, which may have its frames. The second duration
+# counts from the silence's detection, so that the stream is still live again within 2 s.
+_GAP_AFTER_SILENCE_S, _GAP_RECOVERY_TIMEOUT_S = 0.5, 0.9
 # A request without any response for this share of the failover delay is hedged by one to the next edge.
 _HEDGE_DELAY_SHARE = 0.75
 _MAX_HEDGE_COUNT = 3  # Per resume or move, which bounds the load that slow edges cause.
@@ -421,7 +422,7 @@ class _ChannelFollower:
         self._redirect_target_url: str | None = None  # Of the latest request.
         self._failed_url: str | None = None  # Of the stream that has just ended or is silent.
         self._move_task: asyncio.Task[Subscription] | None = None  # Opens the next stream beside the present one.
-        self._silence_end_time_s = -math.inf  # Of the present stream.
+        self._suspicion_time_s = self._silence_end_time_s = -math.inf  # Of the present stream's latest silence.
         self._move_gap_end = -1  # That stream lacks the frames up to this one, because the consumer is behind.
         self._move_buffer: _PrefetchBuffer | None = None  # Of that stream.
         self._unreachable_target_urls: set[str] = set()  # Of the redirects since the latest stream began.
@@ -481,7 +482,8 @@ class _ChannelFollower:
                     await self._cancel_move()
                 return records
             if subscription.received_bytes == received_bytes:
-                is_suspected = True
+                if not is_suspected:
+                    is_suspected, self._suspicion_time_s = True, time.monotonic()
                 self._record_failure(subscription)
                 if self._check_move(should_start=self._move_task is None):
                     return []
@@ -496,7 +498,8 @@ class _ChannelFollower:
             self._record_failure(subscription)
         self._check_move(should_start=True)
         assert self._move_task is not None
-        await asyncio.wait([self._move_task], timeout=_GAP_RECOVERY_TIMEOUT_S)
+        timeout_s = self._suspicion_time_s + _GAP_RECOVERY_TIMEOUT_S - time.monotonic()
+        await asyncio.wait([self._move_task], timeout=max(0.0, timeout_s))
         if self._check_move(should_start=False) and self._move_gap_end <= self._after:
             return True
         self._failed_url = None
