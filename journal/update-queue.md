@@ -41,6 +41,9 @@ With 18 edges and 42,000 pairs, on a quiet host with 32 vCPUs, in alternating ru
 The release also collapsed during the first seed's joins, before the pause. The remaining ends are repairs that miss 1.7 s. A profile of the standby is flat:
 about 1.3 ms for a channel with two children, of which two fifths are replays. So they need a cheaper repair, or a second standby, and no other threshold.
 
+A first version kept a poll's lag until the next check, which an idle node does not run. So one slow step made its core count as full, and the full test suite
+saw three joins refused. A node that is behind now checks again at once.
+
 ## Options that were not kept
 
 | option | reason |

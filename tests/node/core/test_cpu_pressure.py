@@ -10,6 +10,8 @@ from relaytree.node.core.links.cpu_pressure import SAMPLE_INTERVAL_S, CpuPressur
 from relaytree.node.core.links.join_limiter import REFUSAL_RETENTION_S, JoinLimiter
 from relaytree.node.io.tick import MIN_TICK_S, compute_min_ticks
 from relaytree.node.timing import CHECK_INTERVAL_S, SUSPICION_TIMEOUT_S
+from tests.support.forwarding.convergence import start_cluster
+from tests.support.planning import create_topology, create_trunk
 
 SLICE_COUNT, CHANNEL_COUNT = 20, 10
 
@@ -162,3 +164,17 @@ def test_retry_is_refused_only_while_its_refusal_is_recent():
     host.add_samples(round(REFUSAL_RETENTION_S / SAMPLE_INTERVAL_S) + 2, 0.004)
     assert host.joins.refuse_retry(5, host.now_s) is None
     assert host.count_admitted_joins() == 100
+
+
+def test_one_slow_poll_of_an_idle_edge_is_no_full_core():
+    cluster = start_cluster(create_topology([1], [create_trunk(0, 1)]))
+    network = cluster.network
+    network.run_for(5)
+    core = network.processes[1].core
+    deadline_s = core._shedder.check_load(0.2, network.now_s)
+    core.state.checks.set_deadline(deadline_s, network.now_s)
+    network.processes[1].schedule_processing()
+    for _ in range(3):
+        core.record_cpu_times(CpuTimes(0.0, 0.0, 0), network.now_s)
+        network.run_for(0.3)
+    assert core.get_present_overload() is None

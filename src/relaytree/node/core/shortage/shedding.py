@@ -66,11 +66,11 @@ class LoadShedder:
         `poll_lag_s` is the delay that the process itself has added to every frame since the previous call.
         """
         node, overload, monitor = self._node, self._node.overload, self._monitor
-        if overload.cpu.record_poll_lag(poll_lag_s, now_s):
+        if is_behind := overload.cpu.record_poll_lag(poll_lag_s, now_s):
             for link in node.incoming_links.values():  # Their bytes wait for this process.
                 link.lag.record_interruption(now_s)
         if not monitor.sample_ingress(now_s):
-            return math.inf
+            return now_s if is_behind else math.inf  # Only the next check can end the lag.
         if monitor.queued_links or monitor.is_ingress_full:
             self._end_failed_probes(now_s)
         if monitor.is_ingress_full:
