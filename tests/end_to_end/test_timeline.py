@@ -72,6 +72,7 @@ async def test_past_outage_drain_and_failover_are_found_after_all_planners_resta
             await subscription.__aexit__(None, None, None)
             await operator.run_command("drain", "node:far-2")
             await operator.run_command("undrain", "node:far-2")
+            await asyncio.sleep(1)  # Drains of the same second share a line.
             await operator.run_command("drain", "node:near-1")
             await asyncio.sleep(2)
         await page.wait_for_panel("Timeline", r"changed their origin: sport \(origin -> backup\)")
