@@ -214,6 +214,9 @@ class FakeDataPlane:
         self.child.receive_frame(self.last_sequence, create_frame(self.last_sequence, origin_time_us, payload, flags))
         return self.last_sequence
 
+    def watch_publishers(self, descriptor, read_publishers):
+        asyncio.get_running_loop().add_reader(descriptor, read_publishers)
+
     def batch_frames(self):
         return nullcontext()
 

@@ -287,6 +287,12 @@ class DataPlane(Protocol):
 
     # Publishers. These methods require `is_ready` and a node with the role origin.
 
+    def watch_publishers(self, descriptor: int, read_publishers: Callable[[], bool]) -> None:
+        """Call `read_publishers` at the start of each poll, and poll within a tick while `descriptor` is readable.
+
+        It returns whether input remains unread. The next poll then waits for no tick.
+        """
+
     def set_publisher_state(self, channel: int, has_publisher: bool) -> None: ...
 
     def publish_frame(

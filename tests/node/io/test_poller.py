@@ -127,3 +127,24 @@ def test_saturated_relay_runs_several_short_iterations_between_two_polls(monkeyp
     relay.run_until_complete(count_polls())
     assert relay.poller.has_unread_input
     assert 1 <= poll_counts[-1] - poll_counts[0] <= 10
+
+
+@pytest.mark.parametrize(("has_unread_input", "expected_counts"), [(False, range(10, 21)), (True, range(100, 1001))])
+def test_origin_reads_its_publishers_in_each_poll_and_never_blocks(has_unread_input, expected_counts, monkeypatch):
+    """LM1 and LM5. The clock of `BusyRelay` has no `sleep`, and advances with each iteration of the event loop."""
+    origin, read_times_s = BusyRelay(0.01, monkeypatch), []
+    origin._core.state.updates, origin._core.plan.directory.nodes.__getitem__.return_value.role = [], "origin"
+
+    def read_publishers() -> bool:
+        read_times_s.append(origin.time_s)
+        for _ in range(10):
+            origin.poller.schedule_poll()
+        return has_unread_input
+
+    async def publish_frames() -> None:
+        with socket.socket() as ready_socket:
+            origin.poller.watch_publishers(ready_socket.fileno(), read_publishers)
+            await origin.wait_until(lambda end_time_s=origin.time_s + 0.1: origin.time_s >= end_time_s)
+
+    origin.run_until_complete(publish_frames())
+    assert len(read_times_s) in expected_counts

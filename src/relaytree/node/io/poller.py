@@ -2,8 +2,8 @@
 
 The link sockets are in their own epoll instance. While events are rare the event loop watches that instance, and each
 event is handled at once. When they average more than one per tick, a timer polls it instead, so that one system call
-per link moves many frames. An edge never blocks the event loop, so its viewers do not wait for a tick. A busy origin
-sleeps through each tick, and then reads all of its publishers at once. See journal/ingest-cpu.md.
+per link moves many frames. No poll blocks the event loop, so requests do not wait for a tick. An origin reads its
+publishers at the start of each poll. See journal/ingest-cpu.md.
 """
 
 import asyncio
@@ -11,6 +11,7 @@ import math
 import select
 import time
 from array import array
+from collections.abc import Callable
 
 import structlog
 
@@ -43,8 +44,6 @@ TIMER_RESOLUTION_S = 0.001
 # Between two polls without a pause, the event loop gets enough iterations to accept a probe and to answer it.
 # They end early after this much CPU time, because a poll's own duration is limited and each may start other work.
 _YIELDED_ITERATION_COUNT, _MAX_YIELDED_CPU_TIME_S = 8, 0.002
-# An origin sleeps through a tick after one with this many published frames.
-MIN_BATCHED_FRAME_COUNT = 4
 
 _logger = structlog.get_logger()
 
@@ -73,6 +72,7 @@ class Poller:
         self._request_count = 0  # Calls of `schedule_poll` since the previous poll.
         self._yield_count, self._yield_end_cpu_time_s = 0, 0.0
         self._collection_pause = CollectionPause()
+        self._read_publishers: Callable[[], bool] | None = None
         self._is_watching = False
         self._is_closed = False
         self._set_watching(True)
@@ -91,6 +91,11 @@ class Poller:
         self._epoll.register(descriptor, READ_EVENTS)
         connection.epoll, connection.close_callback = self._epoll, unregister_connection
         connection.set_writer(self.writer)
+
+    def watch_publishers(self, descriptor: int, read_publishers: Callable[[], bool]) -> None:
+        """Implements `DataPlane.watch_publishers`. The batch reader skips the events of `descriptor`."""
+        self._read_publishers = read_publishers
+        self._epoll.register(descriptor, select.EPOLLIN)
 
     def schedule_poll(self) -> None:
         self._request_count += 1
@@ -142,6 +147,7 @@ class Poller:
         self._poll_connections()
 
     def _poll_connections(self) -> None:
+        has_unread_publishers = self._read_publishers is not None and self._read_publishers()
         core, now_s = self._core, self._core.observe_time()
         if now_s >= self._ticks.adjustment_time_s:
             self.measure_load(now_s)
@@ -169,7 +175,7 @@ class Poller:
         self._forwarding_end_s = now_s + forwarding_duration_s
         self._reader.adjust_poll_size(forwarding_duration_s)
         self._collection_pause.update_collector(bool(core.state.updates), now_s)
-        if has_backlog:
+        if has_backlog := has_backlog or has_unread_publishers:
             tick_s = max_tick_s = burst_s = 0.0
         self._yield_count = _YIELDED_ITERATION_COUNT if duration_s > max_tick_s else 0
         if self._yield_count:
@@ -183,9 +189,7 @@ class Poller:
         if is_ticking:
             self._next_poll_time_s = max(now_s + tick_s, min(now_s + max_tick_s, deadline_s))
         self._request_time_s = min(self._next_poll_time_s, now_s + tick_s)
-        if is_ticking and request_count >= MIN_BATCHED_FRAME_COUNT and self._is_origin():
-            self._sleep_until_next_poll()
-        elif is_ticking:
+        if is_ticking:
             self._set_timer(self._next_poll_time_s)
         elif (deadline_s := max(deadline_s, now_s + tick_s)) != self._timer_time_s:
             self._set_timer(deadline_s)
@@ -203,20 +207,6 @@ class Poller:
         if tick_s > MAX_LOADED_TICK_S and any(link.shaper.is_socket_limited(poll_time_s) for link in links):
             return self._min_ticks.waiting_s
         return tick_s
-
-    def _is_origin(self) -> bool:
-        plan = self._core.plan
-        return plan.epoch is not None and plan.directory.nodes[plan.index].role == "origin"
-
-    def _sleep_until_next_poll(self) -> None:
-        """Frames that arrive meanwhile would wait for that poll anyway."""
-        self._set_timer(math.inf)
-        time.sleep(max(0.0, self._next_poll_time_s - time.monotonic()))
-        self._timer, self._timer_time_s = self._loop.call_soon(self._poll_after_tasks), self._next_poll_time_s
-
-    def _poll_after_tasks(self) -> None:
-        """The event loop has read the publishers' sockets, and has queued the tasks that publish their frames."""
-        self._timer = self._loop.call_soon(self._handle_timer)
 
     def _handle_events(self, now_s: float) -> bool:
         """Return whether any connection had an event."""

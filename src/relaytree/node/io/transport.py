@@ -114,6 +114,9 @@ class NetworkNode(ForwardingCore):
             self.links.flush_links(time.monotonic(), read_time_s=self._poller.poll_time_s)
         return super().publish_frame(channel, payload, flags, origin_time_us, source)
 
+    def watch_publishers(self, descriptor: int, read_publishers: Callable[[], bool]) -> None:
+        self._poller.watch_publishers(descriptor, read_publishers)
+
     def admit_channel(self, channel: int, viewer_count: int) -> Refusal | None:
         self._poller.measure_load(time.monotonic())  # A node without channels has no polls.
         return super().admit_channel(channel, viewer_count)
