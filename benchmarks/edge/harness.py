@@ -116,10 +116,11 @@ class Harness:
         await wait_until(is_listening)
         self.start_process(publish_channels, server, channels)
 
-    def start_process(self, function, *arguments: object) -> None:
+    def start_process(self, function, *arguments: object) -> multiprocessing.Process:
         process = _CONTEXT.Process(target=function, args=arguments)
         process.start()
         self.stack.callback(process.kill)
+        return process
 
     async def create_audience(self, process_count: int, niceness: int = 0) -> "Audience":
         executors = [
