@@ -6,6 +6,7 @@ The main job is curlew with all 500,000 pairs on 1,216 real nodes. One host carr
 2. After the changes that those profiles lead to, are 99.9% of the frames live, through the kick-off, a gateway's crash, a site's loss and the leader's loss?
 
 At 9b0c0df9, 160 machines with 8 vCPUs were 85 to 91% busy with all pairs, so no smaller cluster answers them.
+The first run failed to sample the nodes. A second one, with only the largest metro on 16 machines, asks what an edge costs on such machines without the rest of the network.
 
 # Release 9b0c0df9
 
