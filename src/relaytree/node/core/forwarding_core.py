@@ -601,16 +601,19 @@ class ForwardingCore:
             deadline_s = min(deadline_s, channel.revocation_time_s, channel.slowdown.deadline_s)
             if deadline_s < math.inf:
                 node.channel_deadlines_s[channel] = deadline_s
-        self._downstreams.answer_requests(channel)
+        if children.waiting_downstreams:
+            self._downstreams.answer_requests(channel)
         active = route.active
         if active is not None:
             self._shedder.record_upstream(active)
             self._upstreams.update_detour(active)
         if route.is_detoured or not channel.is_healthy:
             node.off_primary_channels[channel] = None
-        self._notify_watcher(channel)
-        self._report_slow_join(channel, now_s)
-        is_settled = not (channel.is_frozen or children.waiting_downstreams or channel.stale_times_us)
+        if channel.viewers.watcher is not None:
+            self._notify_watcher(channel, channel.viewers.watcher)
+        if channel.viewers.listener is None or channel.viewers.is_join_slow:
+            self._report_slow_join(channel, now_s)
+        is_settled = not (children.waiting_downstreams or channel.stale_times_us or channel.is_frozen)
         if active is not None and active.is_healthy and is_settled and channel not in node.updates:
             slot = channel.buffer.slot
             is_watched = channel.viewers.listener is not None
@@ -667,16 +670,15 @@ class ForwardingCore:
 
     def _catch_up_watermark(self, channel: Channel) -> bool:
         """Return whether the watermark rose to one that arrived in a notice, or while the channel was frozen."""
-        if channel.route.active is None or channel.is_frozen or channel.route.active.watermark <= channel.watermark:
+        if channel.route.active is None or channel.route.active.watermark <= channel.watermark or channel.is_frozen:
             return False
         channel.raise_watermark(channel.route.active.watermark)
         return True
 
-    def _notify_watcher(self, channel: Channel) -> None:
+    def _notify_watcher(self, channel: Channel, watcher: ChannelListener) -> None:
         viewers = channel.viewers
-        if viewers.watcher is not None:
-            viewers.watcher.set_pacing_wait(channel.pacing_state.wait_ms)
-        if viewers.watcher is not None and channel.is_healthy and viewers.listener is None:
+        watcher.set_pacing_wait(channel.pacing_state.wait_ms)
+        if viewers.listener is None and channel.is_healthy:
             viewers.notify_grant(channel.buffer.last_sequence)
         # During a retry, `refusal` is only the first parent's answer.
         if viewers.watcher is not None and channel.route.is_blocked and channel.route.candidate is None:

@@ -112,6 +112,10 @@ class Phase(Enum):
     GRANTED = auto()
 
 
+# Reading a member of an enum takes as long as a call, so the most frequent comparisons use these.
+_UNSUBSCRIBED_PHASES, _GRANTED, _ADMITTED = (Phase.PREPARING, Phase.READY), Phase.GRANTED, AdmissionState.ADMITTED
+
+
 @dataclass(slots=True, eq=False)
 class IncomingLink(ReceiveState):
     source_index: InitVar[int]
@@ -165,6 +169,11 @@ class IncomingLink(ReceiveState):
         excess_ms = self.round_trips_ms[-1] / 2 - self.row.fixed_delay_ms if self.round_trips_ms else 0.0
         return excess_ms if excess_ms > max(self.row.queue_delay_ms, MIN_UNPLANNED_DELAY_MS) else 0.0
 
+    def set_silent(self, is_silent: bool) -> None:
+        self.is_silent = is_silent
+        for upstream in self.upstreams.values():
+            upstream.update_path_state()
+
     def set_upstream_rate(self, upstream: "Upstream", rate_kbps: float) -> None:
         """The sum is rounded so that no error accumulates."""
         self.load_kbps = round(self.load_kbps + round(rate_kbps, 6) - round(upstream.rate_kbps, 6), 6)
@@ -185,7 +194,8 @@ class IncomingLink(ReceiveState):
         return now_s < self.avoidance_end_s
 
     def reset_connection(self) -> None:
-        self.connection, self.is_silent, self.min_round_trip_ms = None, False, math.inf
+        self.connection, self.min_round_trip_ms = None, math.inf
+        self.set_silent(False)
         self.is_probed, self.is_inside_message, self.received_size = False, False, 0
         self.outbox, self.parser, self.is_source_slow = bytearray(), MessageParser(), False
         self.lag.reset_connection()
@@ -215,6 +225,7 @@ class OutgoingLink:
     receive_time_s: float = 0.0
     heartbeats: HeartbeatTimer = field(default_factory=HeartbeatTimer)
     downstreams: dict[int, "Downstream"] = field(default_factory=dict)  # By channel.
+    recent_repairs: dict["Downstream", None] = field(default_factory=dict)  # Those that no epoch has planned yet.
     deferred_prepares: dict[int, Prepare] = field(default_factory=dict)  # By channel; they name a later epoch.
     has_been_connected: bool = False
     # The planner may have lowered the reservation on the target's word, while the bucket filled at the old rate.
@@ -306,27 +317,28 @@ class Upstream:
     clock_offsets_ms: dict[int, int] = field(default_factory=dict)  # Of the latest `ClockNotice`.
     notified_state: PathState = PathState.HEALTHY
     failure_time_s: float = -math.inf  # The parent's `Channel.failure_time_s`, on this node's clock.
+    # `update_path_state` derives these two, which one update of a channel reads a dozen times.
+    path_state: PathState = PathState.HEALTHY
+    is_healthy: bool = True
+    is_repair: bool = field(init=False)
 
-    @property
-    def path_state(self) -> PathState:
-        return PathState.FAILED if self.link.is_silent or self.is_leaving else self.notified_state
-
-    @property
-    def is_healthy(self) -> bool:
-        return self.path_state is PathState.HEALTHY
+    def __post_init__(self) -> None:
+        self.is_repair = self.kind is RequestKind.REPAIR
 
     @property
     def is_subscribed(self) -> bool:
         """Whether `Subscribe` has been sent, so that the parent may be sending the channel."""
-        return self.phase not in (Phase.PREPARING, Phase.READY)
-
-    @property
-    def is_repair(self) -> bool:
-        return self.kind is RequestKind.REPAIR
+        return self.phase not in _UNSUBSCRIBED_PHASES
 
     @property
     def admission_state(self) -> AdmissionState:
-        return max(self.own_admission_state, self.parent_admission_state)
+        own_state, parent_state = self.own_admission_state, self.parent_admission_state
+        return max(own_state, parent_state) if own_state else parent_state
+
+    def update_path_state(self) -> None:
+        """Call this after a change of `notified_state`, `is_leaving` or `link.is_silent`."""
+        self.path_state = PathState.FAILED if self.link.is_silent or self.is_leaving else self.notified_state
+        self.is_healthy = self.path_state is PathState.HEALTHY
 
 
 @dataclass(slots=True, eq=False)
@@ -370,7 +382,8 @@ class Downstream:
 
     @property
     def admission_state(self) -> AdmissionState:
-        return max(self.own_admission_state, self.channel.admission_state)
+        own_state, channel_state = self.own_admission_state, self.channel.admission_state
+        return max(own_state, channel_state) if own_state else channel_state
 
     @property
     def queue(self) -> MessageQueue:
@@ -523,17 +536,19 @@ class Channel:
 
     @property
     def admission_state(self) -> AdmissionState:
-        return AdmissionState.ADMITTED if self.route.active is None else self.route.active.admission_state
+        return _ADMITTED if self.route.active is None else self.route.active.admission_state
 
     @property
     def is_frozen(self) -> bool:
         """Whether the watermark must not follow that of `active`, because the node may have another parent."""
-        has_request = self.route.candidate is not None and self.route.candidate.is_subscribed
-        return self.route.active is None or self.route.previous is not None or has_request
+        route = self.route
+        has_request = route.candidate is not None and route.candidate.is_subscribed
+        return route.active is None or route.previous is not None or has_request
 
     @property
     def total_viewer_count(self) -> int:
-        return min(self.viewers.count + self.children.viewer_count, MAX_VIEWER_COUNT)
+        count = self.viewers.count + self.children.viewer_count
+        return count if count < MAX_VIEWER_COUNT else MAX_VIEWER_COUNT
 
     @property
     def delay_ms(self) -> float:
@@ -558,7 +573,7 @@ class Channel:
 
     def get_urgency(self) -> Urgency:
         route, waiting = self.route, self.children.waiting_downstreams.values()
-        kind = max([downstream.kind for downstream in waiting], default=None)
+        kind = max([downstream.kind for downstream in waiting]) if waiting else None
         if not self.is_healthy:
             has_receiver = kind is RequestKind.REPAIR or self.viewers.listener is not None or self.children.queues
             return Urgency.REPAIR if has_receiver else Urgency.JOIN
@@ -566,8 +581,8 @@ class Channel:
         is_settled = not (self.is_steady or route.candidate or waiting)
         if is_settled or kind is RequestKind.REPAIR or route.loss_time_s is not None:
             return Urgency.COMPLETION
-        has_hole = self.buffer.has_new_holes or any(each.purpose is Purpose.LIVE for each in self.missing_ranges)
-        if has_hole or self.children.is_notice_due:
+        has_hole = self.missing_ranges and any(each.purpose is Purpose.LIVE for each in self.missing_ranges)
+        if has_hole or self.buffer.new_holes or self.children.is_notice_due:
             return Urgency.REPAIR
         is_joining = kind is RequestKind.JOIN or (self.viewers.watcher is not None and self.viewers.listener is None)
         return Urgency.JOIN if is_joining or self.missing_ranges else Urgency.MOVE
@@ -588,14 +603,14 @@ class Channel:
         self.buffer.table.steady_sources[self.buffer.slot] = NO_NODE
 
     def get_upstreams(self) -> list[Upstream]:
-        return [
-            upstream
-            for upstream in (self.route.active, self.route.previous, self.route.candidate)
-            if upstream is not None
-        ]
+        route = self.route
+        return [*filter(None, (route.active, route.previous, route.candidate))]
 
     def get_granted_downstreams(self) -> list[Downstream]:
-        return [downstream for downstream in self.children.downstreams.values() if downstream.phase is Phase.GRANTED]
+        downstreams = self.children.downstreams.values()
+        if self.children.waiting_downstreams:
+            return [downstream for downstream in downstreams if downstream.phase is _GRANTED]
+        return [*downstreams]
 
 
 class NodeState:
@@ -659,7 +674,10 @@ class NodeState:
 
     def remove_channel(self, channel: Channel) -> None:
         del self.channels[channel.index]
-        self._priority_counts[self.plan.directory.channels[channel.index].priority] -= 1
+        priority = self.plan.directory.channels[channel.index].priority
+        self._priority_counts[priority] -= 1
+        if not self._priority_counts[priority]:
+            del self._priority_counts[priority]
         self.updates.discard(channel)
         self.off_primary_channels.pop(channel, None)
         self.channel_deadlines_s.pop(channel, None)
@@ -681,7 +699,7 @@ class NodeState:
     def has_lower_priority(self, index: int) -> bool:
         """Return whether one of the node's channels has a lower priority than channel `index`."""
         priority = self.plan.directory.channels[index].priority
-        return any(count and other < priority for other, count in self._priority_counts.items())
+        return bool(self._priority_counts) and min(self._priority_counts) < priority
 
     def get_child_rank(self, downstream: Downstream) -> tuple[int, int]:
         """Like `get_rank`, for the viewers at one child and below it."""
@@ -728,8 +746,9 @@ class NodeState:
 
     def note_viewer_count(self, channel: Channel) -> None:
         """Have the parent told of the channel's `total_viewer_count` if that has changed enough."""
-        if any(has_count_changed(each.viewer_count, channel.total_viewer_count) for each in channel.get_upstreams()):
-            self.request_update(channel)
+        for upstream in channel.get_upstreams():
+            if has_count_changed(upstream.viewer_count, channel.total_viewer_count):
+                self.request_update(channel)
 
     def avoid_link(self, link: IncomingLink, duration_s: float, is_slow: bool = True) -> None:
         """The duration varies, so that the children of one relay do not return together."""

@@ -52,11 +52,13 @@ class UpdateQueue(Generic[_Channel]):
     def discard(self, channel: _Channel) -> None:
         self.requests.pop(channel, None)
         self._levels.pop(channel, None)
-        if not self:  # No slice follows, which would remove the superseded entries.
+        if not (self._levels or self.requests):  # No slice follows, which would remove the superseded entries.
             self._heap.clear()
             self.backlog_start_s = math.inf
 
     def sort_requests(self) -> None:
+        if not self.requests:
+            return
         requests, self.requests = self.requests, {}
         is_short = len(requests) <= _MAX_UNCLASSIFIED_COUNT and not self._levels
         for channel, is_poll in requests.items():

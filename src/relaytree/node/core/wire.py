@@ -57,6 +57,10 @@ class MessageKind(IntEnum):
     LIVE_FRAGMENT = 3
 
 
+# For each message. Reading a member of an enum takes as long as a call.
+FRAME_KIND, FRAGMENT_KIND, CONTROL_KIND, LIVE_FRAGMENT_KIND = map(int, MessageKind)
+
+
 class RequestKind(IntEnum):
     MOVE = 0  # The child has a working parent, and follows its plan.
     JOIN = 1
@@ -296,7 +300,7 @@ _parent_decoder: msgspec.msgpack.Decoder[ParentMessage] = msgspec.msgpack.Decode
 
 def encode_message(message: Message) -> bytes:
     body = _encoder.encode(message)
-    return MESSAGE_HEADER.pack(MessageKind.CONTROL, len(body)) + body
+    return MESSAGE_HEADER.pack(CONTROL_KIND, len(body)) + body
 
 
 def decode_child_message(data: bytes) -> ChildMessage:
@@ -313,15 +317,12 @@ def decode_parent_message(data: bytes) -> ParentMessage:
         raise LinkProtocolError(f"invalid control message: {error}") from error
 
 
-_FRAME_KIND = int(MessageKind.FRAME)
-
-
 def encode_frame_header(
     channel: int, watermark: int, flags: int, sequence: int, origin_time_us: int, length: int, ingest_time_us: int
 ) -> bytes:
     """The bits of `flags` above its first byte are the record kind; see `stamps.STAMPED_FLAG`."""
     return FRAME_HEADER.pack(
-        _FRAME_KIND, channel, watermark, ingest_time_us, flags >> 8, flags & 0xFF, length, sequence, origin_time_us
+        FRAME_KIND, channel, watermark, ingest_time_us, flags >> 8, flags & 0xFF, length, sequence, origin_time_us
     )
 
 
@@ -339,12 +340,12 @@ def encode_frame(
 
 
 def replace_watermark(frame: bytes | memoryview, channel: int, watermark: int) -> bytes:
-    return _FRAME_PREFIX.pack(MessageKind.FRAME, channel, watermark) + memoryview(frame)[_FRAME_PREFIX.size :]
+    return _FRAME_PREFIX.pack(FRAME_KIND, channel, watermark) + memoryview(frame)[_FRAME_PREFIX.size :]
 
 
 def get_payload_range(message: bytes | memoryview) -> range:
     """Return the offsets, in its frame's payload, of the bytes at the end of a frame or fragment."""
-    if message[0] == MessageKind.FRAME:
+    if message[0] == FRAME_KIND:
         return range(len(message) - FRAME_HEADER_SIZE)
     offset, size = FRAGMENT_RANGE.unpack_from(message, FRAME_HEADER_SIZE)
     return range(offset, offset + size)
@@ -377,17 +378,17 @@ def split_frames(buffer: bytes | memoryview) -> Iterator[bytes | memoryview]:
 def compute_message_size(prefix: bytes | memoryview) -> int:
     """Return the size of the message that starts with `prefix`, or of its header if `prefix` is shorter than that."""
     kind = prefix[0]
-    if kind == MessageKind.FRAME:
+    if kind == FRAME_KIND:
         if len(prefix) < FRAME_HEADER_SIZE:
             return FRAME_HEADER_SIZE
         length: int = FRAME_ROUTING_HEADER.unpack_from(prefix)[4]
         header_size, min_length, max_length = FRAME_HEADER_SIZE, 0, MAX_FRAME_SIZE_BYTES
-    elif kind == MessageKind.CONTROL:
+    elif kind == CONTROL_KIND:
         if len(prefix) < MESSAGE_HEADER.size:
             return MESSAGE_HEADER.size
         length = MESSAGE_HEADER.unpack_from(prefix)[1]
         header_size, min_length, max_length = MESSAGE_HEADER.size, 1, MAX_CONTROL_SIZE_BYTES
-    elif kind in (MessageKind.FRAGMENT, MessageKind.LIVE_FRAGMENT):
+    elif kind in (FRAGMENT_KIND, LIVE_FRAGMENT_KIND):
         if len(prefix) < FRAGMENT_HEADER_SIZE:
             return FRAGMENT_HEADER_SIZE
         offset, length = FRAGMENT_RANGE.unpack_from(prefix, FRAME_HEADER_SIZE)

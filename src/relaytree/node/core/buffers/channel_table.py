@@ -8,7 +8,7 @@ from array import array
 from bisect import bisect_right
 from collections import deque
 from collections.abc import Sequence
-from itertools import pairwise
+from operator import attrgetter
 from typing import NamedTuple
 
 from relaytree.model.node_plan import NO_NODE
@@ -22,10 +22,11 @@ from relaytree.node.core.buffers.steady_kernel import (
     locate_frames,
     route_frames,
 )
-from relaytree.node.core.wire import FRAME_HEADER_SIZE, FRAME_ROUTING_HEADER
+from relaytree.node.core.wire import FRAME_HEADER_SIZE, FRAME_KIND, FRAME_ROUTING_HEADER
 from relaytree.node.interface import Buffer
 
 _MAX_BATCH_FRAME_COUNT = 512  # Of the frames that one call of `route_frames` leaves to the interpreter.
+_GROWTH_DIVISOR = 16  # New slots extend about a hundred checkpoints, so they are added in proportion to the old ones.
 
 
 class RoutedFrames(NamedTuple):
@@ -41,6 +42,9 @@ class _Checkpoint(NamedTuple):
     end_position: int
 
 
+_get_last_sequences = attrgetter("last_sequences")
+
+
 class ChannelTable:
     """Each channel has a *slot*, which is its index in the arrays. Slot 0 belongs to no channel.
 
@@ -53,14 +57,14 @@ class ChannelTable:
         self.ranges = RangeTable()
         # A row of `_route_size` values for each slot, which is valid only while the channel has a steady source.
         self._routes, self._route_size = array("q", [0] * ROUTE_HEADER_SIZE), ROUTE_HEADER_SIZE
-        self._watched_offsets = array("q", [0] * _MAX_BATCH_FRAME_COUNT)
+        self._watched_offsets = array("q", [0]) * _MAX_BATCH_FRAME_COUNT
         self._listed_offsets = self._watched_offsets[:]
         self.watermarks = array("q", [0])
         self.last_sequences = array("q", [0])
         self.keyframe_sequences = array("q", [0])
         self.expired_sequences = array("q", [0])
         # The hot path writes a frame's position to index `slot * STAGE_SIZE + sequence % STAGE_SIZE`.
-        self._staged_positions = array("q", [0] * STAGE_SIZE)
+        self._staged_positions = array("q", [0]) * STAGE_SIZE
         self._tails = [array("q")]
         self._tail_sequences = array("q", [0])  # Of the last frame in each tail. Later frames are staged.
         self._free_slots: list[int] = []
@@ -74,13 +78,15 @@ class ChannelTable:
 
     def allocate_slot(self, channel: int) -> int:
         if not self._free_slots:
-            self._free_slots.append(len(self._tails))
-            self.steady_sources.append(NO_NODE)
-            self._routes.extend([0] * self._route_size)
-            self._tails.append(array("q"))
-            self._staged_positions.extend([0] * STAGE_SIZE)
+            count = 1 + len(self._tails) // _GROWTH_DIVISOR
+            zeros = array("q", [0]) * count
+            self._free_slots += reversed(range(len(self._tails), len(self._tails) + count))
+            self.steady_sources += array("q", [NO_NODE]) * count
+            self._routes += zeros * self._route_size
+            self._tails += (array("q") for _ in range(count))
+            self._staged_positions += zeros * STAGE_SIZE
             for counters in self._get_counter_arrays():
-                counters.append(0)
+                counters.extend(zeros)
         self.slots.extend([0] * (channel + 1 - len(self.slots)))
         slot = self.slots[channel] = self._free_slots.pop()
         return slot
@@ -98,7 +104,7 @@ class ChannelTable:
             self._last_buffer = None
 
     def set_steady_source(self, slot: int, source: int, queues: Sequence[MessageQueue], is_watched: bool) -> None:
-        rows = [queue.row for queue in queues if isinstance(queue, SendQueue)]
+        rows = [queue.row for queue in queues if isinstance(queue, SendQueue)] if queues else []
         route = array("q", [is_watched, len(rows) < len(queues), len(rows), *rows])
         if len(route) > self._route_size:
             old_routes, old_size, self._route_size = self._routes, self._route_size, 2 * len(route)
@@ -107,6 +113,13 @@ class ChannelTable:
                 self._routes += old_routes[start : start + old_size] + padding
         self._routes[slot * self._route_size : slot * self._route_size + len(route)] = route
         self.steady_sources[slot] = source
+
+    def has_steady_frame(self, data: Buffer, offset: int, end: int) -> bool:
+        """Return whether `data[offset:end]` begins with the header of a frame whose channel is steady."""
+        if data[offset] != FRAME_KIND or offset + FRAME_HEADER_SIZE > end:
+            return False
+        channel: int = FRAME_ROUTING_HEADER.unpack_from(data, offset)[1]
+        return channel < len(self.slots) and self.steady_sources[self.slots[channel]] != NO_NODE
 
     def route_frames(self, data: Buffer, reads: "array[int]", first_read: int) -> RoutedFrames:
         """Buffer the next steady frames of `reads`, and stage them for the links. See `steady_kernel`."""
@@ -194,11 +207,13 @@ class ChannelTable:
 
     def create_expiry_history(self, slot: int) -> ExpiryHistory:
         """Omits the frames that preceded the slot's first checkpoint, because their age is unknown."""
-        expiries = [
-            (new.last_sequences[slot] - old.last_sequences[slot], new.time_s + REPLAY_DURATION_S)
-            for new, old in pairwise(reversed(self._expired_checkpoints))
-            if new.last_sequences[slot] > old.last_sequences[slot] > 0
-        ]
+        expiries, new_sequence, expiry_time_s = [], 0, 0.0
+        for time_s, sequences, _ in reversed(self._expired_checkpoints):
+            if not (sequence := sequences[slot]):
+                break
+            if sequence < new_sequence:
+                expiries.append((new_sequence - sequence, expiry_time_s + REPLAY_DURATION_S))
+            new_sequence, expiry_time_s = sequence, time_s
         return ExpiryHistory(self.expired_sequences[slot] + 1, expiries)
 
     def has_advanced_since(self, slot: int, time_s: float) -> bool:
@@ -214,4 +229,4 @@ class ChannelTable:
     def _get_counter_arrays(self) -> list["array[int]"]:
         arrays = [self.watermarks, self.last_sequences, self.keyframe_sequences, self.expired_sequences]
         checkpoints = *self._checkpoints, *self._expired_checkpoints
-        return [*arrays, self._tail_sequences, *(checkpoint.last_sequences for checkpoint in checkpoints)]
+        return [*arrays, self._tail_sequences, *map(_get_last_sequences, checkpoints)]

@@ -22,12 +22,21 @@ class ExpiryHistory(NamedTuple):
         return None
 
 
+NO_EXPIRIES = ExpiryHistory()
+
+
 def encode_history(history: ExpiryHistory, now_s: float) -> ExpiryAges:
-    ages_s = ((frame_count, max(0.0, now_s - time_s)) for frame_count, time_s in history.expiries)
-    return history.stop_sequence, [(count, int(1000 * age_s)) for count, age_s in ages_s if age_s < HISTORY_DURATION_S]
+    ages_ms = [
+        (frame_count, int(1000 * (now_s - time_s)) if now_s > time_s else 0)
+        for frame_count, time_s in history.expiries
+        if now_s - time_s < HISTORY_DURATION_S
+    ]
+    return history.stop_sequence, ages_ms
 
 
 def decode_history(ages: ExpiryAges | None, now_s: float) -> ExpiryHistory:
     """The times include the link's delay, as do those of the frames that the node has received itself."""
-    stop_sequence, ages_ms = ages or (0, [])
+    if ages is None:
+        return NO_EXPIRIES
+    stop_sequence, ages_ms = ages
     return ExpiryHistory(stop_sequence, [(frame_count, now_s - age_ms / 1000) for frame_count, age_ms in ages_ms])

@@ -5,7 +5,7 @@ from collections.abc import Iterator, Mapping
 from itertools import chain
 
 from relaytree.node.core.buffers.channel_table import ChannelTable
-from relaytree.node.core.buffers.expiry_history import ExpiryHistory
+from relaytree.node.core.buffers.expiry_history import NO_EXPIRIES, ExpiryHistory
 from relaytree.node.core.wire import EXCESS_WATERMARK, FRAME_HEADER, SequenceRange
 from relaytree.node.interface import Buffer
 
@@ -16,9 +16,9 @@ class ReplayBuffer(Mapping[int, Buffer]):
     __slots__ = (
         "_channel",
         "_earlier_positions",
-        "_new_holes",
         "_replay_limit",
         "announced_times_us",
+        "new_holes",
         "parent_expiry_history",
         "parent_retained_range",
         "slot",
@@ -28,10 +28,10 @@ class ReplayBuffer(Mapping[int, Buffer]):
     def __init__(self, table: ChannelTable, channel: int) -> None:
         self.table, self.slot, self._channel = table, table.allocate_slot(channel), channel
         self._earlier_positions: dict[int, int] = {}  # By sequence number, of the frames that precede the tail.
-        self._new_holes: list[range] = []
+        self.new_holes: list[range] = []  # Read-only; see `take_new_holes`.
         self._replay_limit = 1
         self.parent_retained_range: SequenceRange | None = None  # Of the parent's latest `Grant` or `ReplayLimit`.
-        self.parent_expiry_history = ExpiryHistory()  # Of the same message.
+        self.parent_expiry_history = NO_EXPIRIES  # Of the same message.
         self.announced_times_us: dict[int, int] = {}  # `ReplayLimit.ingest_times_us`, on this node's clock.
 
     @property
@@ -51,11 +51,8 @@ class ReplayBuffer(Mapping[int, Buffer]):
     @property
     def replay_limit(self) -> int:
         """Frames below this one are not awaited."""
-        return max(self._replay_limit, self.expired_sequence + 1)
-
-    @property
-    def has_new_holes(self) -> bool:
-        return bool(self._new_holes)
+        expired_sequence = self.table.expired_sequences[self.slot]
+        return self._replay_limit if self._replay_limit > expired_sequence else expired_sequence + 1
 
     def __getitem__(self, sequence: int) -> Buffer:
         table, slot = self.table, self.slot
@@ -68,9 +65,8 @@ class ReplayBuffer(Mapping[int, Buffer]):
         table, slot = self.table, self.slot
         if not isinstance(sequence, int) or sequence <= table.expired_sequences[slot]:
             return False
-        return 0 <= table.last_sequences[slot] - sequence < len(table.collect_tail(slot)) or (
-            sequence in self._earlier_positions
-        )
+        age = table.last_sequences[slot] - sequence
+        return age >= 0 and (sequence in self._earlier_positions or age < len(table.collect_tail(slot)))
 
     def __iter__(self) -> Iterator[int]:
         self.trim_positions()
@@ -105,25 +101,29 @@ class ReplayBuffer(Mapping[int, Buffer]):
         table, slot = self.table, self.slot
         if sequence > table.last_sequences[slot]:
             if table.last_sequences[slot]:
-                self._new_holes.append(range(table.last_sequences[slot] + 1, sequence + 1))
-            self._earlier_positions.update(zip(self._get_tail_sequences(), table.collect_tail(slot), strict=True))
+                self.new_holes.append(range(table.last_sequences[slot] + 1, sequence + 1))
+            if tail := table.collect_tail(slot):
+                self._earlier_positions.update(zip(self._get_tail_sequences(), tail, strict=True))
             table.advance_sequence(slot, sequence, None)
 
     def note_keyframe(self, sequence: int | None) -> None:
-        self.table.keyframe_sequences[self.slot] = max(self.keyframe_sequence or 0, sequence or 0)
+        if sequence is not None and sequence > self.table.keyframe_sequences[self.slot]:
+            self.table.keyframe_sequences[self.slot] = sequence
 
     def take_new_holes(self) -> list[range]:
         """Return the sequence numbers that were skipped since the last call."""
-        holes, self._new_holes = self._new_holes, []
+        holes, self.new_holes = self.new_holes, []
         return holes
 
     def find_contiguous_start(self, last_sequence: int) -> int:
         """Return the lowest sequence number from which every frame through `last_sequence` is buffered."""
-        tail_sequences = self._get_tail_sequences()
+        tail_sequences, expired_sequence = self._get_tail_sequences(), self.table.expired_sequences[self.slot]
+        if last_sequence <= expired_sequence:
+            return last_sequence + 1
         sequence = tail_sequences.start if last_sequence in tail_sequences else last_sequence + 1
         while sequence - 1 in self._earlier_positions:
             sequence -= 1
-        return min(max(sequence, self.expired_sequence + 1), last_sequence + 1)
+        return sequence if sequence > expired_sequence else expired_sequence + 1
 
     def has_frames(self, first_sequence: int, last_sequence: int) -> bool:
         return all(sequence in self for sequence in range(max(first_sequence, self.replay_limit), last_sequence + 1))
@@ -140,7 +140,7 @@ class ReplayBuffer(Mapping[int, Buffer]):
         start, stop = max(start, min_sequence), min(stop, limit)
         if start >= stop:
             start = stop = 0
-        own_sequence = max((each for each in self if each < limit), default=-1)
+        own_sequence = max(filter(limit.__gt__, self), default=-1)
         if own_sequence >= start:
             own_start = self.find_contiguous_start(own_sequence)
             start, stop = min(start, own_start) if own_start <= stop else own_start, max(stop, own_sequence + 1)
@@ -171,13 +171,12 @@ class ReplayBuffer(Mapping[int, Buffer]):
             self.announced_times_us = {key: value for key, value in self.announced_times_us.items() if key > sequence}
 
     def release_slot(self) -> None:
-        """Drop the frames, and move to a table of its own, so that no remaining reference reaches another channel."""
+        """Drop the frames, and move to the unused slot 0, so that no remaining reference reaches another channel."""
         self.table.release_slot(self._channel)
-        self.table, self._channel = ChannelTable(), 0
-        self.slot = self.table.allocate_slot(0)
+        self.slot = 0
         self._earlier_positions.clear()
 
     def _get_tail_sequences(self) -> range:
         """Includes the expired frames that are not yet trimmed."""
-        end_sequence = self.last_sequence + 1
+        end_sequence = self.table.last_sequences[self.slot] + 1
         return range(end_sequence - len(self.table.collect_tail(self.slot)), end_sequence)

@@ -12,11 +12,14 @@ from relaytree.node.core.state import ROUND_TRIP_SAMPLE_COUNT, IncomingLink, Nod
 from relaytree.node.core.subscriptions import moves, site_losses
 from relaytree.node.core.subscriptions.upstream import UpstreamManager
 from relaytree.node.core.wire import (
+    CONTROL_KIND,
+    FRAGMENT_KIND,
+    FRAME_KIND,
     FRAME_ROUTING_HEADER,
+    LIVE_FRAGMENT_KIND,
     Heartbeat,
     Keepalive,
     LinkProtocolError,
-    MessageKind,
     Ping,
     decode_parent_message,
     is_end_of_frame,
@@ -125,11 +128,11 @@ class IncomingLinkManager:
         if link.is_silent:
             self._node.avoid_link(link, RECOVERY_BOUND_S, is_slow=False)  # A slow source stops again by then.
             link.lag.record_interruption(self._node.clock())
-            link.is_silent = False
+            link.set_silent(False)
             self._handle_reachable_source(link)
 
     def _handle_rest(self, link_address: int, data: Buffer, offset: int, end: int) -> int:
-        """Take a message that is incomplete or no steady frame, and those up to the next frame. Return their end."""
+        """Take a message that is incomplete or no steady frame, and those up to the next one. Return their end."""
         link = self._links_by_address[link_address]
         if link.connection is None:  # An earlier read was invalid.
             return end
@@ -138,17 +141,20 @@ class IncomingLinkManager:
             while True:
                 is_continued = parser.missing_size > 0
                 message, offset = parser.read_message(data, offset, end)
-                link.is_inside_message = parser.missing_size > 0
-                if message is not None and is_continued and message[0] == MessageKind.FRAME:
+                if is_continued or message is None:
+                    link.is_inside_message = parser.missing_size > 0
+                if message is not None and is_continued and message[0] == FRAME_KIND:
                     reads = array("q", [link_address, 0, len(message)])
                     frames.forward_steady_frames(self._node, message, reads, self._handle_frame)
-                elif message is not None and (message[0] == MessageKind.LIVE_FRAGMENT or node.checks.is_settled):
+                elif message is not None and (message[0] == LIVE_FRAGMENT_KIND or node.checks.is_settled):
                     self._handle_parent_message(link, message, now_s)  # The heartbeats of a settled node are many.
                 elif message is not None:
                     start_cpu_time_s = node.read_cpu_time_s()
                     self._handle_parent_message(link, message, now_s)
                     node.subscription_cpu_time_s += node.read_cpu_time_s() - start_cpu_time_s
-                if offset == end or (data[offset] == MessageKind.FRAME and not parser.missing_size):
+                if offset == end or (
+                    not parser.missing_size and node.channel_table.has_steady_frame(data, offset, end)
+                ):
                     break
         except LinkProtocolError as error:
             self.close_link(link)
@@ -162,7 +168,7 @@ class IncomingLinkManager:
         return end
 
     def _handle_parent_message(self, link: IncomingLink, data: bytes, now_s: float) -> None:
-        if data[0] == MessageKind.CONTROL:
+        if data[0] == CONTROL_KIND:
             message = decode_parent_message(data)
             if isinstance(message, Heartbeat):
                 self._handle_heartbeat(link, message, now_s)
@@ -177,10 +183,10 @@ class IncomingLinkManager:
                 moves.hold_message(upstream, data)
                 self._node.mark_changed(upstream.channel)
             return
-        if data[0] == MessageKind.FRAME:
+        if data[0] == FRAME_KIND:
             frames.receive_live_frame(self._node, upstream, data)
             return
-        if data[0] == MessageKind.FRAGMENT:
+        if data[0] == FRAGMENT_KIND:
             link.capacity.replayed_size += len(data)
         if not is_end_of_frame(data):
             self.token_wait_end_s = now_s + TOKEN_WAIT_DURATION_S
@@ -258,7 +264,8 @@ class IncomingLinkManager:
 
     def _start_link(self, link: IncomingLink, connection: Connection) -> None:
         was_reachable = link.is_reachable
-        link.connection, link.failure_count, link.is_silent = connection, 0, False
+        link.connection, link.failure_count = connection, 0
+        link.set_silent(False)
         link.receive_time_s = self._node.clock() + link.answer_delay_s
         link.ping_time_s = -math.inf
         if link.upstreams:
@@ -375,8 +382,8 @@ class IncomingLinkManager:
     def _check_link(self, link: IncomingLink, now_s: float, is_silent: bool) -> None:
         node = self._node
         if is_silent and not link.is_silent:
-            link.is_silent = link.is_required = True
-            link.ping_time_s = now_s
+            link.set_silent(True)
+            link.is_required, link.ping_time_s = True, now_s
             node.counters.suspicion_count += 1
             node.report_callback()
             for upstream in link.upstreams.values():

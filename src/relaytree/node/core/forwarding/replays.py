@@ -85,6 +85,8 @@ def collect_resume_starts(downstream: Downstream) -> set[int]:
 
 def announce_origin_times(node: NodeState, downstream: Downstream, sequences: Set[int]) -> None:
     """Send the known ingest times of `sequences` ahead of the frames, which may wait for rate until they expire."""
+    if not sequences:
+        return
     buffer, read_time_us = downstream.channel.buffer, downstream.channel.clocks.read_ingest_time_us
     times_us = {sequence: time_us for sequence, time_us in buffer.announced_times_us.items() if sequence in sequences}
     times_us |= {sequence: read_time_us(buffer[sequence]) for sequence in sequences if sequence in buffer}

@@ -20,11 +20,9 @@ class MessageParser:
             self._chunks.append(buffer[offset:end])
             self.missing_size = offset + size - end
             return None, end
+        if not self.missing_size:
+            return bytes(buffer[offset : offset + size]), offset + size
         message = b"".join([*self._chunks, buffer[offset : offset + size]])
-        if self.missing_size:
-            self.missing_size = compute_message_size(message) - len(message)
-            if self.missing_size:  # Only the header is complete.
-                self._chunks = [message]
-                return None, offset + size
-            self._chunks = []
-        return message, offset + size
+        self.missing_size = compute_message_size(message) - len(message)
+        self._chunks = [message] if self.missing_size else []  # Then only the header is complete.
+        return None if self.missing_size else message, offset + size

@@ -50,6 +50,7 @@ DELAY_DECREASE_THRESHOLD_MS = 0.005
 DELAY_INCREASE_THRESHOLD_MS = 2.0
 # A repair displaces another only with this many times its viewers. Counts are incomplete while requests still arrive.
 DISPLACEMENT_FACTOR = 2
+_REQUEST_TYPES = Prepare, Subscribe
 
 
 class ChannelSource(Protocol):
@@ -75,7 +76,7 @@ class DownstreamManager:
             self._handle_lag_report(link, message)
             return
         downstream = link.downstreams.get(message.channel)
-        if isinstance(message, Prepare | Subscribe):
+        if isinstance(message, _REQUEST_TYPES):
             self._handle_request(link, downstream, message)
         elif isinstance(message, CycleProbe):
             if downstream is not None:
@@ -129,6 +130,7 @@ class DownstreamManager:
         channel.children.remove_downstream(downstream)
         link.remove_poll(channel.index)
         link.paced_queues.pop(downstream, None)
+        link.recent_repairs.pop(downstream, None)
         if downstream.phase is Phase.GRANTED:
             self._record_event("subscription_closed", downstream)
             replays.cancel_requests(downstream)
@@ -144,13 +146,14 @@ class DownstreamManager:
     def notify_children(self, channel: Channel, state: PathState, is_forced: bool) -> None:
         """Send a notice to each granted child whose path state or predicted delay has changed."""
         children = channel.children
+        path_delay_ms, excess_delay_ms = channel.delay_ms, channel.excess_delay_ms
         is_forced |= state is not children.path_state or children.is_notice_due
-        is_forced |= channel.excess_delay_ms != children.notified_excess_delay_ms
-        if not is_forced and (channel.delay_ms == children.notified_delay_ms or state is PathState.AWAITING_PLAN):
+        is_forced |= excess_delay_ms != children.notified_excess_delay_ms
+        if not is_forced and (path_delay_ms == children.notified_delay_ms or state is PathState.AWAITING_PLAN):
             return
-        children.record_notice(state, channel.delay_ms, channel.excess_delay_ms)
+        children.record_notice(state, path_delay_ms, excess_delay_ms)
         for downstream in channel.get_granted_downstreams():
-            delay_ms = channel.delay_ms + downstream.link.row.fixed_delay_ms
+            delay_ms = path_delay_ms + downstream.link.row.fixed_delay_ms
             change_ms = delay_ms - downstream.notified_delay_ms
             if is_forced or not -DELAY_DECREASE_THRESHOLD_MS < change_ms < DELAY_INCREASE_THRESHOLD_MS:
                 downstream.notified_delay_ms = delay_ms
@@ -163,7 +166,7 @@ class DownstreamManager:
                 if channel.slowdown.deadline_s < math.inf:
                     age_ms = int(1000 * min(now_s - channel.slowdown.start_s, RECOVERY_BOUND_S))
                 is_slow = channel.is_path_slow(now_s) or now_s < downstream.slow_path_end_s
-                notice = PathNotice(channel.index, state, *fields, is_slow, channel.excess_delay_ms, age_ms)
+                notice = PathNotice(channel.index, state, *fields, is_slow, excess_delay_ms, age_ms)
                 if now_s < channel.route.failure_time_s + RECOVERY_BOUND_S:
                     notice.failure_age_ms = math.ceil(1000 * (now_s - channel.route.failure_time_s))
                 self._node.send_to_child(downstream.link, notice)
@@ -241,14 +244,12 @@ class DownstreamManager:
         follows_shed_repair = isinstance(request, Subscribe) and request.follows_shed_repair
         may_use_spare = follows_shed_repair or node.plan.is_event_branch(request.channel, link.target)
         limit_kind = RequestKind.REPAIR if may_use_spare else kind
-        if isinstance(request, Subscribe) and kind is not RequestKind.MOVE:
-            self._displace_subscriptions(link, request, load, limit_kind)
-        total_load = admission.add_load(link.load, load)
         if kind is RequestKind.MOVE and request.channel in node.plan.transferred_channels and link.row.limit_kbps:
             link.overdrafts[request.channel], node.holding_links[link] = Overdraft(), None
-        elif (refusal := self._check_capacity(link, total_load, limit_kind)) is not None:
+        elif (refusal := self._make_room(link, request, load, limit_kind)) is not None:
             self._send_refusal(link, request.channel, request.subscription_id, refusal)
             return None
+        total_load = admission.add_load(link.load, load)
         channel = node.get_or_create_channel(request.channel)
         if channel.is_origin:
             self._origin.start_channel(channel)
@@ -261,6 +262,8 @@ class DownstreamManager:
             admission_probes.add_downstream(node, downstream, request.is_admission_probe, node.clock())
         if follows_shed_repair:
             downstream.follows_shed_repair, downstream.repair_time_s = True, node.clock()
+        if kind is RequestKind.REPAIR or follows_shed_repair:
+            link.recent_repairs[downstream] = None
         link.load, link.downstreams[channel.index] = total_load, downstream
         link.shaper.set_load(total_load)
         channel.children.add_request(downstream)
@@ -283,11 +286,13 @@ class DownstreamManager:
             return overload.describe_egress_shortage(rate_kbps)
         return None
 
-    def _displace_subscriptions(self, link: OutgoingLink, request: Subscribe, load: Load, kind: RequestKind) -> None:
-        """Make room for `request` on a full link, by ending the least that suffices of what ranks below it."""
+    def _make_room(
+        self, link: OutgoingLink, request: Prepare | Subscribe, load: Load, kind: RequestKind
+    ) -> Refusal | None:
+        """Return why `request` does not fit, after ending the least that suffices of what ranks below it."""
         node, total_load = self._node, admission.add_load(link.load, load)
-        if (refusal := self._check_capacity(link, total_load, kind)) is None:
-            return
+        if (refusal := self._check_capacity(link, total_load, kind)) is None or isinstance(request, Prepare):
+            return refusal
         candidates = sorted(self._list_displaceable(link, request), key=node.get_child_rank)
         for count, candidate in enumerate(candidates, 1):
             total_load = admission.add_load(total_load, candidate.load, -1)
@@ -296,7 +301,8 @@ class DownstreamManager:
                     if downstream.phase is Phase.GRANTED:
                         self._displacement_times_s[downstream.channel.index] = node.clock()
                     self.refuse_downstream(downstream, refusal)
-                return
+                return self._check_capacity(link, admission.add_load(link.load, load), kind)
+        return refusal
 
     def _list_displaceable(self, link: OutgoingLink, request: Subscribe) -> list[Downstream]:
         """A repair displaces the repairs of its failure. With a leader, only an epoch displaces other streams."""
@@ -306,19 +312,26 @@ class DownstreamManager:
             return []
         if now_s < link.displacement_limit[0] and (priority, request.viewer_count) <= link.displacement_limit[1]:
             return []
-        children = [child for child in link.downstreams.values() if node.get_child_rank(child)[0] <= priority]
-        lower_children = [child for child in children if node.get_child_rank(child)[0] < priority]
+        definitions, lower_children = node.plan.directory.channels, []
+        if node.has_lower_priority(request.channel):
+            lower_children = [
+                each for index, each in link.downstreams.items() if definitions[index].priority < priority
+            ]
         if request.kind is not RequestKind.REPAIR:
             return lower_children
         min_time_s = now_s - RECOVERY_BOUND_S
-        repairs = [child for child in children if child.repair_time_s > min_time_s]
+        repairs = [
+            child
+            for child in link.recent_repairs
+            if child.repair_time_s > min_time_s and definitions[child.channel.index].priority <= priority
+        ]
         if any(child.repair_time_s < now_s - DISPLACEMENT_DURATION_S for child in repairs):
             repairs = [child for child in repairs if child.phase is not Phase.GRANTED]
         candidates = [child for child in lower_children if child.repair_time_s > min_time_s or not node.has_leader] + [
             child
             for child in repairs
-            if node.get_child_rank(child)[0] == priority
-            and DISPLACEMENT_FACTOR * child.viewer_count < request.viewer_count
+            if DISPLACEMENT_FACTOR * child.viewer_count < request.viewer_count
+            and definitions[child.channel.index].priority == priority
         ]
         if not candidates:  # The repairs of one failure arrive together, in descending rank.
             link.displacement_limit = now_s + CHECK_INTERVAL_S, (priority, request.viewer_count)
@@ -345,10 +358,9 @@ class DownstreamManager:
         else:
             # A repair uses the failure spare, not the join limit, until a later epoch has planned its load.
             planned_time_s = node.epoch_time_s - RECOVERY_BOUND_S
-            repair_kbps, excluded_kbps = (
-                sum(child.load[0] for child in children if child.repair_time_s > planned_time_s)
-                for children in (link.downstreams.values(), excluded)
-            )
+            link.recent_repairs = {each: None for each in link.recent_repairs if each.repair_time_s > planned_time_s}
+            repair_kbps = sum([child.load[0] for child in link.recent_repairs])
+            excluded_kbps = sum([child.load[0] for child in excluded if child in link.recent_repairs])
             required_kbps, available_kbps = rate_kbps - repair_kbps + excluded_kbps, row.join_limit_kbps
             if admission.is_within_join_limit(row, required_kbps):
                 return None
@@ -436,7 +448,7 @@ class DownstreamManager:
             return
         if is_join:
             link.join_slack_ms = min(link.join_slack_ms, slack_ms)
-        if not self._is_displaceable_after_grant(downstream):
+        if downstream.repair_time_s > -math.inf and not self._is_displaceable_after_grant(downstream):
             downstream.repair_time_s -= DISPLACEMENT_DURATION_S
         self._record_event("subscription_granted", downstream)
         node.counters.granted_subscription_count += 1
@@ -446,7 +458,7 @@ class DownstreamManager:
         keyframe_sequence = buffer.keyframe_sequence
         if downstream.next_sequence and _can_continue(downstream):
             state.last_sequence, keyframe_sequence = downstream.next_sequence - 1, None
-        backlog = [buffer[sequence] for sequence in range(state.last_sequence + 1, buffer.last_sequence + 1)]
+        backlog = [*map(buffer.__getitem__, range(state.last_sequence + 1, buffer.last_sequence + 1))]
         paced_subscriptions.start_pacing(node, downstream, backlog, downstream.has_takeover)
         fields = downstream.subscription_id, state, keyframe_sequence, buffer.replay_limit, delay_ms
         now_s, admission_state = node.clock(), admission_probes.record_downstream_grant(node, downstream)

@@ -80,15 +80,17 @@ def _is_part_of_loss(channel: Channel, now_s: float) -> bool:
 
 def is_frame_missing(channel: Channel, last_sequence: int, purpose: Purpose = Purpose.LIVE) -> bool:
     """Return whether `purpose`, or a more urgent one, waits for a frame up to `last_sequence`."""
-    return any(each.first_sequence <= last_sequence and each.purpose <= purpose for each in channel.missing_ranges)
+    ranges = channel.missing_ranges
+    return bool(ranges) and any(each.first_sequence <= last_sequence and each.purpose <= purpose for each in ranges)
 
 
 def request_frames(node: NodeState, channel: Channel, now_s: float) -> None:
     """Send the channel's ranges to its parent if they have changed. The request replaces the previous one."""
     route = channel.route
     upstream = route.active if channel.is_healthy else route.candidate
-    may_skip_frames = route.has_missed_failover or route.was_live_at_failover
-    if upstream is None or upstream.phase in (Phase.PREPARING, Phase.READY) or may_skip_frames:
+    if upstream is None or not (channel.missing_ranges or upstream.requested_ranges or route.previous):
+        return
+    if not upstream.is_subscribed or route.has_missed_failover or route.was_live_at_failover:  # It may skip frames.
         return
     ranges = [each for each in channel.missing_ranges if _is_request_useful(node, upstream, each, now_s)]
     _send_request(node, upstream, ranges, now_s)
@@ -113,14 +115,15 @@ def _send_request(node: NodeState, upstream: Upstream, ranges: list[FrameRange],
 def _trim_range(channel: Channel, frame_range: FrameRange, now_s: float) -> bool:
     """Remove the buffered frames from both ends of `frame_range`, and return whether any frame is still required."""
     buffer, first_sequence, last_sequence = channel.buffer, frame_range.first_sequence, frame_range.last_sequence
-    if channel.is_healthy:
-        last_sequence = min(last_sequence, buffer.last_sequence)
-    if frame_range.purpose is Purpose.LIVE:
-        first_sequence = max(first_sequence, buffer.replay_limit)
+    replay_limit = buffer.replay_limit
+    if channel.is_healthy and last_sequence > buffer.last_sequence:
+        last_sequence = buffer.last_sequence
+    if first_sequence < replay_limit and frame_range.purpose is Purpose.LIVE:
+        first_sequence = replay_limit
     last_sequence = buffer.find_contiguous_start(last_sequence) - 1
     while first_sequence <= last_sequence and first_sequence in buffer:
         first_sequence += 1
-    is_available = first_sequence >= buffer.replay_limit
+    is_available = first_sequence >= replay_limit
     if not is_available and frame_range.purpose is Purpose.RESUME:
         start, stop = buffer.find_retained_range() or (0, 0)
         is_available, last_sequence = first_sequence >= start, min(last_sequence, stop - 1)

@@ -63,6 +63,7 @@ def hold_message(upstream: Upstream, message: bytes | StreamMessage) -> None:
         return
     if isinstance(message, PathNotice):
         upstream.notified_state = message.state
+        upstream.update_path_state()
     upstream.watermark = max(upstream.watermark, watermark)
     upstream.last_sequence = max(upstream.last_sequence, sequence)
 
@@ -138,11 +139,15 @@ def _compute_standby_duration_s(upstream: Upstream) -> float:
 def _compute_window_kbps(link: IncomingLink, now_s: float) -> float:
     """Return the rate that `link` has carried for a standby duration, less that of its newer moves."""
     carried_kbps = added_kbps = 0.0
+    is_lagging, granted_phase = link.capacity.is_lagging, Phase.GRANTED
+    max_duration_s = max(_MAX_PATH_ROUND_TRIP_S, _STANDBY_ROUND_TRIP_COUNT * _get_round_trip_s(link))
     for upstream in link.upstreams.values():
-        is_recent = now_s < upstream.grant_time_s + _compute_standby_duration_s(upstream)
-        if upstream.phase is Phase.GRANTED and not (is_recent or link.capacity.is_lagging):
+        is_carried = upstream.phase is granted_phase and not is_lagging
+        if is_carried and now_s < upstream.grant_time_s + max_duration_s:
+            is_carried = now_s >= upstream.grant_time_s + _compute_standby_duration_s(upstream)
+        if is_carried:
             carried_kbps += upstream.rate_kbps
-        elif upstream.kind is RequestKind.MOVE and upstream.is_subscribed:
+        elif upstream.is_subscribed and upstream.kind is RequestKind.MOVE:
             added_kbps += upstream.rate_kbps
     # What slow start reaches before its queue counts as a lag.
     round_trip_s = max(_get_round_trip_s(link), timing.MAX_ADMISSION_LAG_S / _MAX_DOUBLING_COUNT)

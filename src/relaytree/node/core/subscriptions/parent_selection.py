@@ -23,22 +23,25 @@ class Demand(NamedTuple):
 
 
 def compute_demand(channel: Channel) -> Demand:
-    viewers = channel.viewers
-    waiting = channel.children.waiting_downstreams.values()
-    has_receiver = viewers.listener is not None or bool(channel.children.queues)
-    kinds = [downstream.kind for downstream in waiting]
-    if viewers.watcher is not None:
-        kinds.append(RequestKind.JOIN)
-    requires_backup = (
-        viewers.watcher is not None
-        or any(not downstream.has_alternative for downstream in channel.children.downstreams.values())
-        or RequestKind.REPAIR in kinds
-    )
-    is_first_hop = has_receiver or viewers.watcher is not None
-    hop_count = 0 if is_first_hop else 1 + min((downstream.hop_count for downstream in waiting), default=0)
-    return Demand(
-        RequestKind.REPAIR if has_receiver else max(kinds, default=RequestKind.MOVE), hop_count, requires_backup
-    )
+    viewers, waiting = channel.viewers, channel.children.waiting_downstreams.values()
+    if viewers.listener is not None or channel.children.queues:
+        return Demand(RequestKind.REPAIR, 0, is_backup_required(channel))
+    kind, hop_count = (RequestKind.MOVE, 1) if viewers.watcher is None else (RequestKind.JOIN, 0)
+    if waiting:
+        kind = max(kind, *[downstream.kind for downstream in waiting])
+        hop_count = hop_count and 1 + min([downstream.hop_count for downstream in waiting])
+    return Demand(kind, hop_count, is_backup_required(channel))
+
+
+def is_backup_required(channel: Channel) -> bool:
+    """Return `Demand.requires_backup`."""
+    if channel.viewers.watcher is not None:
+        return True
+    waiting = channel.children.waiting_downstreams
+    for target, downstream in channel.children.downstreams.items():
+        if not downstream.has_alternative or (target in waiting and downstream.kind is RequestKind.REPAIR):
+            return True
+    return False
 
 
 def is_new_load(channel: Channel) -> bool:
@@ -133,7 +136,7 @@ def select_parent_for_late_path(node: NodeState, channel: Channel) -> IncomingLi
 
 def has_unimpaired_alternative(node: NodeState, channel: Channel, parent: int, now_s: float) -> bool:
     """Return whether the node, or else each of its children, can ask another parent over a link that is not slow."""
-    if not compute_demand(channel).requires_backup:
+    if not is_backup_required(channel):
         return True
     links = (get_usable_link(node, channel, other) for other in channel.route.parents if other != parent)
     return any(link is not None and not (link.is_avoided(now_s) or link.capacity.is_lagging) for link in links)
@@ -151,21 +154,21 @@ def is_replacing_failed_relay(node: NodeState, channel: Channel, parent: int) ->
     return is_remote_backup and primary_link is not None and (is_cut_off or not primary_link.is_reachable)
 
 
-def has_alternative(node: NodeState, channel: Channel, parent: int, demand: Demand) -> bool:
+def has_alternative(node: NodeState, channel: Channel, parent: int, requires_backup: bool) -> bool:
     """Return whether `parent` may leave the repair of a lost path to this node or to its descendants."""
     route = channel.route
-    if not demand.requires_backup:
+    if not requires_backup:
         return True
     primary, backup = route.parents
     if parent == backup:
         return False
     if route.candidate is not None and route.candidate.link.source != parent and backup not in route.tried_parents:
         return True
-    return any(
-        not _depends_on_node(channel, other) and get_usable_link(node, channel, other) is not None
-        for other in (primary, backup)
-        if other != parent
-    )
+    return (primary != parent and _can_ask_parent(node, channel, primary)) or _can_ask_parent(node, channel, backup)
+
+
+def _can_ask_parent(node: NodeState, channel: Channel, parent: int) -> bool:
+    return not _depends_on_node(channel, parent) and get_usable_link(node, channel, parent) is not None
 
 
 def is_parent_cut_off(channel: Channel, link: IncomingLink) -> bool:

@@ -36,6 +36,9 @@ def update_revocation(node: NodeState, channel: Channel, now_s: float) -> Refusa
     The plan's refusal for capacity binds only new requests. `NodePlan.is_channel_revoked` has the exceptions.
     """
     delay_refusal, planned_refusal = check_path_delay(node, channel), node.plan.refusals.get(channel.index)
+    if delay_refusal is None and planned_refusal is None:
+        channel.revocation_time_s = math.inf
+        return None
     if node.plan.is_topology_changing and planned_refusal is not None and planned_refusal.reason == "delay":
         delay_refusal = planned_refusal  # The parent's notice of the new delay may follow the epoch.
     has_receiver = channel.viewers.listener is not None or bool(channel.children.queues)

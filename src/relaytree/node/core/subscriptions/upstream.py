@@ -38,6 +38,7 @@ from relaytree.node.core.subscriptions.parent_selection import (
     get_usable_link,
     has_alternative,
     has_new_idle_primary,
+    is_backup_required,
     is_epoch_overdue,
     is_new_load,
     is_parent_cut_off,
@@ -76,6 +77,7 @@ from relaytree.node.core.wire import (
 MAX_HOP_COUNT = 64
 # As a share of a channel's rate. Successive epochs change limits by less without any new route.
 _MIN_RAISE_SHARE = 0.05
+_ANSWER_TYPES = Ready, Grant, Refuse
 
 
 def _is_outdated(candidate: Upstream) -> bool:
@@ -101,6 +103,8 @@ def _find_next_sequence(upstream: Upstream) -> int | None:
             if is_catching_up or (channel.catch_up.has_takeover and not is_move)
             else None
         )
+    if not channel.children.waiting_downstreams:
+        return None
     children = (
         each for each in channel.children.waiting_downstreams.values() if is_move or each.kind is not RequestKind.MOVE
     )
@@ -146,7 +150,7 @@ class UpstreamManager:
             return
         channel = upstream.channel
         # Messages of a subscription that this node has closed may still arrive. They precede the next grant.
-        if isinstance(message, Ready | Grant | Refuse):
+        if isinstance(message, _ANSWER_TYPES):
             if message.subscription_id == upstream.subscription_id:
                 self._handle_answer(upstream, message)
                 self._node.mark_changed(channel)
@@ -165,6 +169,7 @@ class UpstreamManager:
             frames.receive_pacing_notice(self._node, upstream, message)
         elif isinstance(message, PathNotice):
             upstream.notified_state, upstream.delay_ms = message.state, message.delay_ms
+            upstream.update_path_state()
             upstream.excess_delay_ms = message.excess_delay_ms
             age_ms = math.inf if message.failure_age_ms is None else message.failure_age_ms
             upstream.failure_time_s = _estimate_send_time_s(link, self._node.clock()) - age_ms / 1000
@@ -281,6 +286,7 @@ class UpstreamManager:
 
     def start_leaving(self, upstream: Upstream, now_s: float) -> None:
         upstream.is_leaving, upstream.channel.route.leave_time_s = True, now_s
+        upstream.update_path_state()
         upstream.link.transient_upstreams[upstream] = None
 
     def record_loss(self, channel: Channel, loss_time_s: float) -> None:
@@ -424,15 +430,19 @@ class UpstreamManager:
 
     def update_upstreams(self, channel: Channel, now_s: float) -> PathState:
         """Open and close subscriptions for a channel that has viewers or children; return the state of its path."""
-        missing_frames.update_ranges(channel, now_s)
-        if channel.route.candidate is not None and channel.route.candidate.phase is Phase.STANDBY:
-            self._advance_standby(channel.route.candidate, now_s)
-        _update_takeover(self._node, channel)
-        self._close_obsolete_upstreams(channel, now_s)
+        route = channel.route
+        if channel.missing_ranges or channel.buffer.new_holes:
+            missing_frames.update_ranges(channel, now_s)
+        if route.candidate is not None and route.candidate.standby is not None:
+            self._advance_standby(route.candidate, now_s)
+        if channel.catch_up.has_takeover or channel.children.waiting_downstreams:
+            _update_takeover(self._node, channel)
+        if route.candidate is not None or route.previous is not None:
+            self._close_obsolete_upstreams(channel, now_s)
         if channel.is_healthy:
             self._record_recovery(channel, now_s)
             self._advance_move(channel, now_s)
-            self._update_demand(channel, compute_demand(channel))
+            self._update_demand(channel, is_backup_required(channel))
             state = PathState.HEALTHY
         else:
             state = self._advance_acquisition(channel, now_s)
@@ -443,11 +453,11 @@ class UpstreamManager:
 
     def get_deadline_s(self, channel: Channel, now_s: float) -> float:
         route = channel.route
-        deadlines_s = [upstream.deadline_s for upstream in (route.candidate, route.previous) if upstream is not None]
-        if route.candidate is not None and not channel.is_healthy:
-            deadlines_s.append(route.candidate.probe_time_s)
-        if route.candidate is not None and route.candidate.phase in (Phase.READY, Phase.STANDBY):
-            deadlines_s.append(now_s + timing.HEARTBEAT_INTERVAL_S)
+        deadlines_s = [] if route.previous is None else [route.previous.deadline_s]
+        if (candidate := route.candidate) is not None:
+            deadlines_s += candidate.deadline_s, math.inf if channel.is_healthy else candidate.probe_time_s
+            if candidate.standby is not None or candidate.phase is Phase.READY:
+                deadlines_s.append(now_s + timing.HEARTBEAT_INTERVAL_S)
         if route.is_shed or route.is_held:  # Neither sends a request.
             deadlines_s.append(
                 now_s + timing.CHECK_INTERVAL_S + self._node.overload.cpu.round_trip_delay_s * route.is_held
@@ -455,10 +465,10 @@ class UpstreamManager:
         elif channel.children.path_state is PathState.AWAITING_PLAN:
             deadlines_s.append(site_losses.compute_wait_end_s(self._node, channel))
         elif channel.missing_ranges:
-            deadlines_s += [now_s + timing.SUSPICION_TIMEOUT_S, *(each.deadline_s for each in channel.missing_ranges)]
+            deadlines_s += now_s + timing.SUSPICION_TIMEOUT_S, *[each.deadline_s for each in channel.missing_ranges]
         if route.retry_time_s > now_s:
             deadlines_s.append(route.retry_time_s)
-        return min(deadlines_s, default=math.inf)
+        return min(deadlines_s) if deadlines_s else math.inf
 
     def _handle_answer(self, upstream: Upstream, answer: Ready | Grant | Refuse) -> None:
         if isinstance(answer, Refuse):
@@ -761,12 +771,13 @@ class UpstreamManager:
         is_repaired_above = _is_repaired_above(channel, demand)
         if route.candidate is None and not is_repaired_above:
             self._request_channel(channel, demand, now_s)
-        self._update_demand(channel, demand)
+        self._update_demand(channel, demand.requires_backup)
         if route.candidate is not None or is_repaired_above:
             return PathState.LOST
         if active is not None and active.is_leaving:
             # Without a request of its own, the node waits for its children to leave or to depend on it.
             active.is_leaving = not demand.requires_backup
+            active.update_path_state()
             if not active.is_leaving:
                 node.mark_changed(channel)
             return PathState.LOST
@@ -891,7 +902,7 @@ class UpstreamManager:
                 prepare.is_behind_origin = prepare.next_sequence is not None
             node.send_to_parent(link, prepare)
         else:
-            upstream.has_alternative = has_alternative(node, channel, link.source, demand)
+            upstream.has_alternative = has_alternative(node, channel, link.source, demand.requires_backup)
             self._send_subscribe(upstream, demand.hop_count, now_s)
             if demand.kind is RequestKind.REPAIR and channel.children.downstreams and requires_fallback(node, channel):
                 self._send_cycle_probe(upstream)
@@ -936,10 +947,10 @@ class UpstreamManager:
         round_trip_s = max(min(2 * bound_ms / 1000, timing.CHILD_TIMEOUT_S), link.answer_delay_s)
         return max(0.0, round_trip_s - 2 * DEFAULT_DELAY_BOUND_MS / 1000)
 
-    def _update_demand(self, channel: Channel, demand: Demand) -> None:
+    def _update_demand(self, channel: Channel, requires_backup: bool) -> None:
         count = channel.total_viewer_count
         for upstream in channel.get_upstreams():
-            is_available = has_alternative(self._node, channel, upstream.link.source, demand)
+            is_available = has_alternative(self._node, channel, upstream.link.source, requires_backup)
             has_changed = is_available != upstream.has_alternative or has_count_changed(upstream.viewer_count, count)
             if has_changed and upstream.is_subscribed:
                 upstream.has_alternative, upstream.viewer_count = is_available, count
