@@ -1,12 +1,16 @@
 """The CPU time of joins, repairs and moves between nodes: python -m benchmarks.subscription_costs [--fps FPS].
 
-Production cores and feeds run in one process, on links in memory. Each node has its own simulated CPU: its clock advances
-by the CPU time that its polls take, so a busy standby delays its answers as a real one does. Viewers' sockets are omitted.
+Production cores and feeds run in one process, on links in memory. Each node has its own simulated CPU: its clock
+advances by the time that its polls take, so a busy standby delays its answers. Viewers' sockets are omitted.
 
     origin -> gateway -> relay, spare relay, standby -> leaves
 
-Every leaf watches every channel. The relay pauses for 1 s, so the leaves repair at the standby. Epochs then name the spare
-relay as the primary parent, and the leaves move there. Each time is the excess over steady forwarding, for one pair.
+Each result is the excess over steady forwarding, divided by the pairs. Every leaf watches every channel.
+
+join    the leaves subscribe at the relay, which subscribes at the gateway, which subscribes at the origin
+repair  the relay pauses for 1 s, so the leaves repair at the standby
+move    an epoch names the spare relay as the primary parent
+both    that one pauses, and an epoch names the relay again after 0.4 s
 """
 
 import gc
