@@ -18,8 +18,8 @@ import sys
 import tempfile
 import time
 import urllib.request
-from collections.abc import Callable
-from contextlib import ExitStack, suppress
+from collections.abc import Callable, Iterator
+from contextlib import ExitStack, contextmanager, suppress
 from enum import StrEnum
 from pathlib import Path
 
@@ -36,6 +36,7 @@ from relaytree.testbed.builtin_scenarios import load_scenario
 
 MIB = 1 << 20
 START_TIMEOUT_S = 600
+_FRONTEND_RATE_NAMES = ("cores", "reports_per_s", "updates_per_s")
 
 
 class Fault(StrEnum):
@@ -135,6 +136,23 @@ def compute_adoption_times_s(node_adoptions: list[dict[int, float]], epochs: lis
     return np.array(columns).T
 
 
+@contextmanager
+def measure_frontends(control_plane: ControlPlane, prefix: str) -> Iterator[dict]:
+    """Yield a dictionary that then gets the figures of the frontend with the most CPU time."""
+
+    def read_counters(frontend: Endpoint) -> list[float]:
+        counts = (control_plane.fetch_metric(frontend, name) for name in ("frontend_reports", "frontend_updates"))
+        return [sum(control_plane.processes[frontend.name].cpu_times()[:2]), *counts]
+
+    results, start_time_s = {}, time.time()
+    first_counters = np.array(list(map(read_counters, control_plane.frontends)))
+    yield results
+    rates = (list(map(read_counters, control_plane.frontends)) - first_counters) / (time.time() - start_time_s)
+    index = rates[:, 0].argmax()
+    results |= {f"{prefix}_{name}": rate for name, rate in zip(_FRONTEND_RATE_NAMES, rates[index], strict=True)}
+    results[f"{prefix}_mib"] = control_plane.processes[control_plane.frontends[index].name].memory_info().rss / MIB
+
+
 def measure_resources(
     control_plane: ControlPlane, leader: Endpoint, node_processes: list[psutil.Process], run_load: Callable[[], None]
 ) -> dict:
@@ -142,7 +160,6 @@ def measure_resources(
     groups = {
         "leader": [leader_process],
         "worker": leader_process.children(),
-        "frontend": [control_plane.processes[frontend.name] for frontend in control_plane.frontends],
         "node_process": node_processes,
     }
 
@@ -152,10 +169,11 @@ def measure_resources(
         return np.array([*(control_plane.fetch_metric(leader, name) for name in names), *cpu_times_s])
 
     first_counters, start_time_s = read_counters(), time.time()
-    run_load()
+    with measure_frontends(control_plane, "frontend") as frontend_results:
+        run_load()
     duration_s = time.time() - start_time_s
     epoch_count, size_bytes, report_count, *cpu_times_s = read_counters() - first_counters
-    return {
+    return frontend_results | {
         "epochs_per_s": epoch_count / duration_s,
         "reports_per_s": report_count / duration_s,
         "mean_epoch_kib": size_bytes / max(epoch_count, 1) / 1024,
@@ -240,7 +258,9 @@ def run_benchmark(
         hosts.call_all(NodeHost.start_nodes)
         results = {"node_count": node_count, "pair_count": pair_count, "nodes_started_s": time.time() - start_time_s}
         print_progress(f"{node_count} nodes have started; waiting for a plan of {pair_count} pairs")
-        served_epoch = control_plane.wait_for_leader(has_all_pairs)[1]["saved_epoch"]
+        with measure_frontends(control_plane, "cold_start_frontend") as frontend_results:
+            served_epoch = control_plane.wait_for_leader(has_all_pairs)[1]["saved_epoch"]
+        results |= frontend_results
         print_progress(f"epoch {served_epoch} has all pairs after {time.time() - start_time_s:.1f} s")
         time.sleep(warm_up_s)
         leader, status = control_plane.wait_for_leader(bool)

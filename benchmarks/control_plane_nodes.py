@@ -46,7 +46,7 @@ class Measurements:
 
 
 class BenchmarkNode(SimulatedNode):
-    """Like a real node, it confirms a lower limit at once."""
+    """Like a real node, it confirms each epoch that changes one of its links."""
 
     def __init__(self, plan: NodePlan, failed_nodes: set[int]) -> None:
         super().__init__(plan, lambda node: node not in failed_nodes)
@@ -59,10 +59,9 @@ class BenchmarkNode(SimulatedNode):
 
     def apply_update(self, update: NodeUpdate) -> None:
         super().apply_update(update)
-        rows = list(LINK_FORMAT.iter_unpack(update.links))
         if self.links is not None:
-            self.links |= {row[:2]: Link._make(row) for row in rows}
-        is_report_due = any(row[0] == self.plan.index and row[2] > row[3] for row in rows)
+            self.links |= {row[:2]: Link._make(row) for row in LINK_FORMAT.iter_unpack(update.links)}
+        is_report_due = bool(update.links)
         self.new_channels = []
         for channel, (start_time_s, parent, delays_s) in list(self.waits.items()):
             if self.plan.get_parents(channel)[0] != parent:
