@@ -34,6 +34,7 @@ class EpochOnlyPlan(NodePlan):
 
     def apply_update(self, update: NodeUpdate) -> None:
         self.directory, self.epoch, self.epoch_hash = self._shared_directory, update.epoch, update.epoch_hash
+        self.may_defer_confirmations = update.may_defer_confirmations
 
 
 @dataclass
@@ -46,7 +47,7 @@ class Measurements:
 
 
 class BenchmarkNode(SimulatedNode):
-    """Like a real node, it confirms each epoch that changes one of its links."""
+    """Like a real node, it confirms each change of its links, unless it may defer that."""
 
     def __init__(self, plan: NodePlan, failed_nodes: set[int]) -> None:
         super().__init__(plan, lambda node: node not in failed_nodes)
@@ -58,10 +59,12 @@ class BenchmarkNode(SimulatedNode):
         self.waits: dict[int, tuple[float, int, list[float]]] = {}
 
     def apply_update(self, update: NodeUpdate) -> None:
+        was_deferring = self.plan.may_defer_confirmations
         super().apply_update(update)
         if self.links is not None:
             self.links |= {row[:2]: Link._make(row) for row in LINK_FORMAT.iter_unpack(update.links)}
-        is_report_due = bool(update.links)
+        is_report_due = not update.may_defer_confirmations and (bool(update.links) or was_deferring)
+        is_report_due |= bool(self.new_channels)
         self.new_channels = []
         for channel, (start_time_s, parent, delays_s) in list(self.waits.items()):
             if self.plan.get_parents(channel)[0] != parent:

@@ -2,7 +2,7 @@
 
 A node sends the same numbered reports to two frontends, and each frontend forwards them to every planner replica. Each
 such stream begins with a snapshot and omits nothing, so a replica takes each report from the stream that is first.
-A sender whose receiver is behind merges a node's waiting reports into one.
+A sender whose receiver is behind merges a node's waiting reports into one. So does a node for its secondary frontend.
 """
 
 from enum import IntEnum
@@ -67,6 +67,15 @@ class SequencedReport(_Message, gc=False):
 
 class Heartbeat(_Message):
     """Replaces a report that would equal the previous one."""
+
+
+class SessionRole(_Message):
+    """In a large network, a node tells each frontend whether another one is its *primary* frontend. Not acknowledged.
+
+    A secondary frontend gets few reports besides the periodic ones, and sends only the epochs that must not be missed.
+    """
+
+    is_secondary: bool
 
 
 class DelayReport(_Message):
@@ -190,7 +199,7 @@ class EntryChunk(_Message):
     signed_credentials: SignedCredentials | None = None  # Set when they are new to this connection.
 
 
-NodeMessage = NodeHello | SequencedReport | Heartbeat | DelayReport | ProbeResult | ConfirmationRequest
+NodeMessage = NodeHello | SequencedReport | Heartbeat | SessionRole | DelayReport | ProbeResult | ConfirmationRequest
 MessageToNode = NodeUpdate | Acknowledgement | ReportRequest | SilentSiteNotice | Probe | Confirmation
 FrontendMessage = FrontendState | StartRequest
 PlannerMessage = PlannerHeartbeat | EntryChunk | StartGrant | ProbeBatch | ConfirmationBatch | ReportAcknowledgement

@@ -118,6 +118,7 @@ class NodeUpdate(msgspec.Struct, frozen=True, omit_defaults=True, tag=True):
     event_channels: tuple[int, ...] = ()  # Join limits do not apply to these, because they exclude idle event branches.
     event_targets: dict[int, tuple[int, ...]] = {}  # For some `event_channels`: the only children with that exemption.
     is_topology_changing: bool = False  # Refusals also end the streams that were admitted earlier.
+    may_defer_confirmations: bool = False  # The planner waits for none of them, so the periodic report suffices.
     credentials: tuple[Credential, ...] = ()
     signed_credentials: SignedCredentials | None = None  # Set when they are new to this connection.
     viewer_edges: bytes | None = None  # The whole table of `Plan.viewer_edges` for the site; omitted if unchanged.
@@ -153,7 +154,7 @@ class NodePlan:
         self.incoming_links: dict[int, Link] = {}  # By source.
         self.refusals: dict[int, Refusal] = {}
         self.origin_start: OriginStart | None = None
-        self.is_drained = self.is_origin_closed = self.is_topology_changing = False
+        self.is_drained = self.is_origin_closed = self.is_topology_changing = self.may_defer_confirmations = False
         self._descriptors: dict[int, Descriptor] = {}
         self._declared_descriptors: dict[int, tuple[Channel, Descriptor]] = {}  # A cache.
         self._revoked_channels: set[int] = set()  # Refused because of a new descriptor or a higher priority.
@@ -215,7 +216,7 @@ class NodePlan:
         self._descriptors.update(update.descriptors)
         self._apply_assignments(update, former_trees)
         self.origin_start = update.origin_start or self.origin_start
-        self.is_origin_closed = update.is_origin_closed
+        self.is_origin_closed, self.may_defer_confirmations = update.is_origin_closed, update.may_defer_confirmations
         self.is_drained, self.is_topology_changing = update.is_drained, update.is_topology_changing
         old_credentials, self.credentials = self.credentials, merge_credentials(update.credentials, self.credentials)
         self.transferred_channels, self.event_channels = update.transferred_channels, update.event_channels

@@ -57,6 +57,10 @@ class PlanDelta(msgspec.Struct, frozen=True, omit_defaults=True):
     leases: TableDelta = TableDelta()
     # Descriptions of the epoch that are no part of the plan.
     rerouted_nodes: tuple[int, ...] | None = None  # The ends of the changed branches, if the planner knows them.
+    # The nodes whose changes a viewer or a repair waits for. None: every node that the epoch changes.
+    urgent_nodes: tuple[int, ...] | None = None
+    # The nodes whose confirmations the planner waits for. The others may defer theirs. None: no node may.
+    confirming_nodes: tuple[int, ...] | None = None
     time_s: float = 0.0  # Unix time at which the epoch was planned.
     statistics: dict[str, Any] = {}  # The fields of planning.result.PlanStatistics.
     skip: EpochSkip | None = None  # The log's latest one. Only a replica's own snapshots have it, not entries.

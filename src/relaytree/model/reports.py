@@ -91,8 +91,8 @@ class NodeReport(msgspec.Struct, omit_defaults=True, tag=True, gc=False):
     failed_switchovers: tuple[int, ...] = ()
     # The keys of `NodePlan.assignment_conflicts`. Each of these channels requires an assignment after `epoch`.
     conflicting_channels: tuple[int, ...] = ()
-    # A child's handshake or move names a later epoch than `epoch`, so the frontends send the next ones at once.
-    is_awaiting_epoch: bool = False
+    # A later epoch than `epoch` that a child's handshake or move has named, or 0. The frontends send it at once.
+    awaited_epoch: int = 0
     # The node sheds streams or stalls, because it lacks bandwidth or CPU time.
     is_overloaded: bool = False
     # The node received SIGTERM and asks to be relieved of its children.

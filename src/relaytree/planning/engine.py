@@ -9,6 +9,7 @@ import msgspec
 import numpy as np
 from numpy.typing import NDArray
 
+from relaytree.model.control_messages import MAX_BROADCAST_NODE_COUNT
 from relaytree.model.credentials import Credential
 from relaytree.model.directives import CapacityChange, Directives
 from relaytree.model.node_plan import NO_NODE, OriginStart
@@ -30,6 +31,7 @@ from relaytree.planning.capacity.reservations import (
 from relaytree.planning.capacity.temporary_rates import TemporaryRates
 from relaytree.planning.capacity.unadmitted_pairs import UnadmittedPairs
 from relaytree.planning.capacity_migration import CapacityMigration
+from relaytree.planning.delivery import list_confirming_nodes, list_path_nodes
 from relaytree.planning.demand.reported_routes import ReportedRoutes
 from relaytree.planning.epoch_schedule import Cause, Schedule, Timers
 from relaytree.planning.follower import PlanFollower
@@ -524,8 +526,7 @@ class PlanningEngine:
         evacuation_cause = Cause.AVAILABILITY if self._is_evacuation_urgent() else Cause.BLOCKED
         if len(overlaps):
             time_s = -math.inf if self._moves.has_acknowledged_move(planner.network) else overlaps["expiry_s"].min()
-            is_awaited = self._count_unserved_pairs() or planner.evacuation.is_running or self._migration is not None
-            yield time_s, evacuation_cause if is_awaited else Cause.RELEASE
+            yield time_s, evacuation_cause if self._is_move_awaited() else Cause.RELEASE
         yield self._refill_s, self._get_release_cause()
         yield self._repair_end_s, Cause.RELEASE
         yield self._event_s, Cause.DEMAND
@@ -546,6 +547,9 @@ class PlanningEngine:
         yield self._unadmitted_pairs.get_deadline_s(), Cause.BLOCKED
         yield self._failover.get_deadline_s(), Cause.AVAILABILITY
         yield planner.slow_links.get_deadline_s(), Cause.AVAILABILITY
+
+    def _is_move_awaited(self) -> bool:
+        return bool(self._count_unserved_pairs()) or self._planner.evacuation.is_running or self._migration is not None
 
     def _count_unserved_pairs(self) -> int:
         return int(self._planner.network.state.channels["unserved_count"].sum())
@@ -876,7 +880,25 @@ class PlanningEngine:
         )
         editor.moved_count = editor.moved_trunk_count = 0
         rerouted_nodes, state.nodes["is_rerouted"] = np.flatnonzero(state.nodes["is_rerouted"]), False
-        return PlanResult(plan, statistics, components_kbps, tuple(rerouted_nodes.tolist()))
+        urgent_nodes, confirming_nodes = self._select_urgent_nodes(causes, old_plan)
+        return PlanResult(
+            plan, statistics, components_kbps, tuple(rerouted_nodes.tolist()), urgent_nodes, confirming_nodes
+        )
+
+    def _select_urgent_nodes(
+        self, causes: set[Cause], old_plan: Plan
+    ) -> tuple[tuple[int, ...] | None, tuple[int, ...] | None]:
+        """Return `urgent_nodes` and `confirming_nodes` of the new `plan`."""
+        plan, network = self.plan, self._planner.network
+        is_changing = self._migration is not None or plan.topology is not network.topology
+        if len(plan.topology.nodes) <= MAX_BROADCAST_NODE_COUNT or is_changing or self._is_evacuation_urgent():
+            return None, None
+        confirming_nodes = list_confirming_nodes(network, self._is_raise_waiting, self._is_move_awaited())
+        # A stream's first descriptor must reach its links before its second keyframe does.
+        if causes & {Cause.AVAILABILITY, Cause.REQUEST} or len(plan.descriptors) > len(old_plan.descriptors):
+            return None, confirming_nodes
+        pairs = self._reported_routes.list_unserved_pairs(len(plan.topology.channels), len(plan.topology.nodes))
+        return list_path_nodes(network, *pairs), confirming_nodes
 
 
 def _is_same_content(plan: Plan, other: Plan) -> bool:

@@ -38,4 +38,7 @@ class PlanResult:
     plan: Plan
     statistics: PlanStatistics
     link_components_kbps: NDArray[np.float32]  # [row of plan.links, RESERVATION_COMPONENTS]
-    rerouted_nodes: tuple[int, ...] | None = None  # As in `PlanDelta`.
+    # As in `PlanDelta`.
+    rerouted_nodes: tuple[int, ...] | None = None
+    urgent_nodes: tuple[int, ...] | None = None
+    confirming_nodes: tuple[int, ...] | None = None

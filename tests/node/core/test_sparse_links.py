@@ -103,9 +103,9 @@ def test_parent_asks_for_the_epoch_that_a_move_names():
     overlay.draw_adoption_delay_s = lambda node: 1.0 if node == STANDBY else 0.005
     overlay.set_plan([PARENTS | {LEAF: (STANDBY, RELAY)}], LIMIT_KBPS)
     overlay.network.run_for(0.1)
-    assert report_times_s and standby.create_report(is_snapshot=False).is_awaiting_epoch
+    assert report_times_s and standby.create_report(is_snapshot=False).awaited_epoch == standby.plan.epoch + 1
     overlay.network.run_for(1.0)
-    assert not standby.create_report(is_snapshot=False).is_awaiting_epoch
+    assert not standby.create_report(is_snapshot=False).awaited_epoch
 
 
 @pytest.mark.parametrize("is_batching", [False, True])

@@ -10,10 +10,17 @@ from msgspec.structs import replace
 
 from relaytree.controller.frontend.update_builder import UpdateBuilder
 from relaytree.controller.timing import BATCH_DELAY_S, TICK_INTERVAL_S
-from relaytree.model.control_messages import MAX_BROADCAST_NODE_COUNT, NodeMessage, ReportRequest, StartRequest
+from relaytree.model.control_messages import (
+    MAX_BROADCAST_NODE_COUNT,
+    REPORT_INTERVAL_S,
+    NodeMessage,
+    ReportRequest,
+    StartRequest,
+)
 from relaytree.model.credentials import SignedCredentials
 from relaytree.model.lost_epochs import EpochSkip
 from relaytree.model.plan_delta import PlanDelta, PlanDeltaError
+from relaytree.model.reports import NodeReport
 from relaytree.runtime.messages import MessageConnection, encode_message
 
 # How long sending holds the event loop. Updates get as much time as the loop's other work took meanwhile: a
@@ -21,6 +28,8 @@ from relaytree.runtime.messages import MessageConnection, encode_message
 _MIN_SEND_DURATION_S = BATCH_DELAY_S
 _MAX_SEND_DURATION_S = 2 * TICK_INTERVAL_S
 _MAX_PRIORITIZED_PATH_COUNT = 100
+# A paced update follows the session's previous update by this time, so at most one lies between two periodic reports.
+PACED_UPDATE_INTERVAL_S = REPORT_INTERVAL_S / 2
 
 
 @dataclass(eq=False, slots=True)
@@ -35,13 +44,26 @@ class NodeSession:
     held_epoch: tuple[int, str] = (0, "")  # The epoch and the hash in the node's hello.
     has_received_update: bool = False
     sent_credentials: SignedCredentials | None = None
+    is_secondary: bool = False  # As in `SessionRole`.
+    changed_epoch: int = 0  # The latest epoch that affects the node.
+    update_time_s: float = -math.inf  # Of the latest update, by `time.monotonic`.
+    periodic_epoch: int = 0  # The frontend's epoch at the latest periodic report or heartbeat.
+    awaited_epoch: int = 0  # As in the latest report.
+    is_requesting_rate: bool = False  # The latest report asks for a higher limit of a link.
 
 
 class Distributor:
     """Sends each node at most one update at a time, built when its connection can take it, so nothing queues here.
 
-    An epoch goes at once to the nodes that it concerns, and to those that wait for one. In a large network, any other
-    node gets it with the acknowledgement of its next report or heartbeat, for which it wakes up anyway.
+    In a large network, an epoch's delay depends on the node. *Paced* means at once, unless the session has had an
+    update within `PACED_UPDATE_INTERVAL_S`. A node's *request* is a report or a heartbeat, which is answered anyway.
+
+    | the node                                        | primary frontend  | secondary frontend                    |
+    | ----------------------------------------------- | ----------------- | ------------------------------------- |
+    | is affected by a fault or an operator's change  | at once           | at once, after the primary sessions   |
+    | waits, or a viewer or the planner waits for it  | at once           | paced                                 |
+    | is affected otherwise                           | paced             | on request, if the primary has failed |
+    | is not affected                                 | on request        | likewise                              |
 
     A starting node first waits for an epoch that the leader planned after the node's hello. That epoch is at least as
     new as any that an earlier process of the node adopted, and it names an origin's incarnation.
@@ -66,6 +88,7 @@ class Distributor:
         # Ordered sets.
         self._first_sessions: dict[NodeSession, None] = {}  # Paths of blocked pairs, which precede a long queue.
         self._urgent_sessions: dict[NodeSession, None] = {}
+        self._paced_sessions: dict[NodeSession, None] = {}
         self._congested_sessions: dict[NodeSession, None] = {}
         self._has_work = asyncio.Event()
 
@@ -85,8 +108,23 @@ class Distributor:
         session = self.sessions.pop(node)
         self.waiting_nodes.discard(node)
         self.blocked_channels.pop(node, None)
+        self._paced_sessions.pop(session, None)
         self._is_request_outdated |= self._start_request_ids.pop(session, None) is not None
         self._start_epochs.pop(session, None)
+
+    def record_report(self, session: NodeSession, state: NodeReport) -> bool:
+        """Record what the node waits for; return whether that includes a new epoch."""
+        session.epoch, session.awaited_epoch = max(session.epoch or 0, state.epoch), state.awaited_epoch
+        session.is_requesting_rate = bool(
+            state.rate_requests or state.speculative_limits_kbps or state.excess_kbps or state.floor_kbps
+        )
+        if state.blocked_channels:
+            self.blocked_channels[state.node] = state.blocked_channels
+        else:
+            self.blocked_channels.pop(state.node, None)
+        is_waiting = bool(state.blocked_channels or state.suspected_sources or state.descriptors or state.is_draining)
+        (self.waiting_nodes.add if is_waiting else self.waiting_nodes.discard)(state.node)
+        return is_waiting
 
     def apply_delta(self, delta: PlanDelta, epoch_hash: str) -> None:
         """Take a saved epoch that is newer than `epoch`."""
@@ -96,16 +134,56 @@ class Distributor:
         if not delta.is_snapshot and delta.epoch != self.epoch + 1:
             raise PlanDeltaError(f"the delta of epoch {delta.epoch} does not follow epoch {self.epoch}")
         has_loss_changed = delta.lost_trunks is not None or not self._have_only_edges_returned(delta)
-        affected_nodes = self.builder.apply_delta(delta, epoch_hash) - self.waiting_nodes
+        affected_nodes = self.builder.apply_delta(delta, epoch_hash) & self.sessions.keys()
+        for node in affected_nodes:
+            self.sessions[node].changed_epoch = delta.epoch
+        # Any join may depend on a loss.
+        is_broadcast = has_loss_changed or len(self.builder.plan.topology.nodes) <= MAX_BROADCAST_NODE_COUNT
+        urgent_nodes = None if is_broadcast else self.builder.urgent_nodes
         # Waiting nodes come last, so that their parents have the epoch when they retry.
-        nodes = [*affected_nodes & self.sessions.keys(), *self.waiting_nodes]
-        if len(nodes) > MAX_BROADCAST_NODE_COUNT:
+        sessions = self._select_urgent_sessions(urgent_nodes) + [self.sessions[node] for node in self.waiting_nodes]
+        if len(sessions) > MAX_BROADCAST_NODE_COUNT:
             pairs = ((channel, node) for node, channels in self.blocked_channels.items() for channel in channels[:2])
             paths = (self.builder.list_path(*pair) for pair in islice(pairs, _MAX_PRIORITIZED_PATH_COUNT))
-            self._first_sessions |= {self.sessions[node]: None for node in chain(*paths) if node in self.sessions}
-        if has_loss_changed or len(self.builder.plan.topology.nodes) <= MAX_BROADCAST_NODE_COUNT:
-            nodes += self.sessions  # Any join may depend on a loss.
-        self.schedule_updates([*(self.sessions[node] for node in nodes), *self._start_epochs])
+            first_sessions = filter(None, map(self.sessions.get, chain(*paths)))
+            self._first_sessions |= {each: None for each in first_sessions if not each.is_secondary}
+        if is_broadcast:
+            sessions += self.sessions.values()
+        self.schedule_updates([*(each for each in sessions if not each.is_secondary), *self._start_epochs])
+        paced_sessions = [each for each in sessions if each.is_secondary]
+        if urgent_nodes is None:
+            self.schedule_updates(paced_sessions)
+        else:
+            paced_sessions += [each for each in map(self.sessions.__getitem__, affected_nodes) if not each.is_secondary]
+            self._paced_sessions |= dict.fromkeys(paced_sessions)
+            self._schedule_paced_updates()
+
+    def _select_urgent_sessions(self, urgent_nodes: set[int] | None) -> list[NodeSession]:
+        """Return the sessions that lack an urgent change, also of an earlier epoch, without `waiting_nodes`."""
+        return [
+            session
+            for node, session in self.sessions.items()
+            if (
+                session.awaited_epoch > (epoch := session.epoch or 0)
+                or (
+                    session.changed_epoch > epoch
+                    and (urgent_nodes is None or node in urgent_nodes or session.is_requesting_rate)
+                )
+            )
+            and node not in self.waiting_nodes
+        ]
+
+    def _schedule_paced_updates(self) -> None:
+        max_time_s = time.monotonic() - PACED_UPDATE_INTERVAL_S
+        due_sessions = [session for session in self._paced_sessions if session.update_time_s <= max_time_s]
+        for session in due_sessions:
+            del self._paced_sessions[session]
+        self.schedule_updates(due_sessions)
+
+    def set_role(self, session: NodeSession, is_secondary: bool) -> None:
+        session.is_secondary = is_secondary
+        if not is_secondary and session.node is not None:
+            self.schedule_updates([session])  # The previous primary frontend may have failed.
 
     def _have_only_edges_returned(self, delta: PlanDelta) -> bool:
         """The edges of a site return over many epochs, and the routes without them still work."""
@@ -137,7 +215,8 @@ class Distributor:
         self._is_request_outdated = False
         return True
 
-    def retry_congested_sessions(self) -> None:
+    def handle_tick(self) -> None:
+        self._schedule_paced_updates()
         congested_sessions, self._congested_sessions = self._congested_sessions, {}
         self.schedule_updates(list(congested_sessions))
 
@@ -158,9 +237,14 @@ class Distributor:
                 duration_s = min(max(time.monotonic() - yield_time_s, _MIN_SEND_DURATION_S), _MAX_SEND_DURATION_S)
             self._has_work.clear()
 
-    def answer_request(self, session: NodeSession, encoded_acknowledgement: bytes) -> None:
+    def answer_request(self, session: NodeSession, encoded_acknowledgement: bytes, is_periodic: bool = False) -> None:
         """Send the acknowledgement in one write with the node's update, which must not overtake the urgent ones."""
-        is_behind = session.node is not None and (session.epoch or 0) < self.epoch
+        expected_epoch = self.epoch
+        if is_periodic:
+            previous_epoch, session.periodic_epoch = session.periodic_epoch, expected_epoch
+            if session.is_secondary and session not in self._paced_sessions:
+                expected_epoch = previous_epoch  # The primary frontend has answered the previous request with that one.
+        is_behind = session.node is not None and (session.epoch or 0) < expected_epoch
         if is_behind and self._urgent_sessions:
             self._urgent_sessions[session], is_behind = None, False
         session.connection.send_encoded((self._take_update(session) if is_behind else b"") + encoded_acknowledgement)
@@ -177,6 +261,7 @@ class Distributor:
     def _take_update(self, session: NodeSession) -> bytes:
         """Return the encoded messages that the caller must send now, if any."""
         assert self.builder is not None and session.node is not None
+        self._paced_sessions.pop(session, None)
         if session.connection.is_closed or (session.epoch is not None and session.epoch >= self.epoch):
             return b""
         if session.connection.backlog_bytes:
@@ -192,7 +277,7 @@ class Distributor:
         if session.sent_credentials is not self.signed_credentials:
             update = replace(update, signed_credentials=self.signed_credentials)
             session.sent_credentials = self.signed_credentials
-        session.epoch, session.has_received_update = update.epoch, True
+        session.epoch, session.has_received_update, session.update_time_s = update.epoch, True, time.monotonic()
         self.sent_update_count += 1
         self.sent_snapshot_count += update.base_epoch is None
         return encode_message(update) + (encode_message(ReportRequest()) if is_starting else b"")

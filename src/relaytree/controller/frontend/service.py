@@ -44,6 +44,7 @@ from relaytree.model.control_messages import (
     ProbeResult,
     ReportRequest,
     SequencedReport,
+    SessionRole,
     SilentSiteNotice,
     StartGrant,
 )
@@ -193,12 +194,14 @@ class Frontend:
             return  # The message was buffered, and another session may have the node by now.
         session.last_message_time_s = self._now_s
         if isinstance(message, SequencedReport | Heartbeat):
-            if isinstance(message, Heartbeat) or message.is_periodic:
+            if is_periodic := isinstance(message, Heartbeat) or message.is_periodic:
                 session.periodic_time_s = self._now_s
             if isinstance(message, SequencedReport):
                 self._handle_report(session, message)
             is_throttled = isinstance(message, SequencedReport) and not self._charge_report(session, message)
-            self.distributor.answer_request(session, self._encoded_acknowledgements[is_throttled])
+            self.distributor.answer_request(session, self._encoded_acknowledgements[is_throttled], is_periodic)
+        elif isinstance(message, SessionRole):
+            self.distributor.set_role(session, message.is_secondary)
         elif isinstance(message, ProbeResult):
             self._handle_probe_result(session, message)
         elif isinstance(message, ConfirmationRequest):
@@ -220,23 +223,12 @@ class Frontend:
             raise MessageError(f"report {report.sequence} of node {node} is invalid: {error or 'it is out of order'}")
         self.received_report_count += 1
         self._reports.add_report(report)
-        session.epoch = max(session.epoch, state.epoch)
         forwarded_report, is_origin = encode_report(report), session.connection.peer.role == "origin"
         for link in self.links:
             if link.connection is not None:
                 link.reports.add_report(report, is_origin, forwarded_report)
-        if state.blocked_channels:
-            self.distributor.blocked_channels[node] = state.blocked_channels
-        else:
-            self.distributor.blocked_channels.pop(node, None)
-        if state.blocked_channels or state.suspected_sources or state.descriptors or state.is_draining:
-            self.distributor.waiting_nodes.add(node)
-            self._schedule_flush()
-        elif state.is_awaiting_epoch:
-            self.distributor.waiting_nodes.add(node)
-        else:
-            self.distributor.waiting_nodes.discard(node)
-        if is_origin or state.quiet_sources:  # A failover or a verdict may wait for it.
+        is_waiting = self.distributor.record_report(session, state)
+        if is_waiting or is_origin or state.quiet_sources:  # A failover or a verdict may wait for the last two.
             self._schedule_flush()
 
     def _charge_report(self, session: NodeSession, report: SequencedReport) -> bool:
@@ -353,7 +345,7 @@ class Frontend:
             elif now_s >= probe.deadline_s:
                 self._complete_probe(probe_id, ProbeOutcome.NO_ANSWER)
         self._report_silent_sites(now_s)
-        self.distributor.retry_congested_sessions()
+        self.distributor.handle_tick()
         has_new_request = self.distributor.update_start_request()
         earliest_time_s = now_s - DISCONNECTION_TIMEOUT_S
         has_node_contact = any(session.last_message_time_s > earliest_time_s for session in self._sessions.values())

@@ -53,10 +53,15 @@ class UpdateBuilder:
         self._hashes = deque([epoch_hash], maxlen=MAX_HISTORY_LENGTH + 1)  # Of consecutive epochs, the latest first.
         self._changes_by_base: dict[int | None, _Changes] = {}
         self._event_targets = _EventTargets(self.plan)
+        self._confirming_nodes: frozenset[int] | None = None  # As in the latest `PlanDelta`.
+        # Of the result of the latest `apply_delta`: the nodes whose changes must not wait. None: all of them.
+        self.urgent_nodes: set[int] | None = None
         self._load_topology()
 
     def apply_delta(self, delta: PlanDelta, epoch_hash: str) -> set[int]:
-        """Advance to `delta.epoch`; return the nodes that must learn of it at once."""
+        """Advance to `delta.epoch`; return the nodes that it affects."""
+        previous_confirming_nodes, self.urgent_nodes = self._confirming_nodes, None
+        self._confirming_nodes = None if delta.confirming_nodes is None else frozenset(delta.confirming_nodes)
         self.plan = apply_delta(self.plan, delta, overwrite_routes=True)
         self.epoch_hash = epoch_hash
         self._changes_by_base.clear()
@@ -80,14 +85,15 @@ class UpdateBuilder:
         self._history.append(keys)
         if delta.origin_assignments or delta.directives is not None:
             return set(range(len(self.plan.topology.nodes)))
-        link_ends = sort_distinct(keys.link_keys.view(np.uint16))
-        nodes = {*link_ends.tolist(), *select_rows(self.plan.refusals, keys.refusal_keys)[0]["edge"].tolist()}
-        sites = {*delta.viewer_edges}
+        nodes = set((keys.refusal_keys >> 16).tolist()).union(*map(self._site_nodes.__getitem__, delta.viewer_edges))
+        if delta.urgent_nodes is not None:
+            self.urgent_nodes = nodes.union(delta.urgent_nodes, delta.confirming_nodes or ())
+        if self._confirming_nodes is not None and previous_confirming_nodes is not None:
+            nodes |= self._confirming_nodes - previous_confirming_nodes  # They may have deferred a confirmation.
+        nodes.update(np.flatnonzero(np.bincount(keys.link_keys.view(np.uint16))).tolist())
         if delta.rerouted_nodes is None or len(self.plan.topology.nodes) <= MAX_BROADCAST_NODE_COUNT:
-            sites.update(delta.sites)
-        else:
-            nodes.update(delta.rerouted_nodes)
-        return nodes.union(*(self._site_nodes[site] for site in sites))
+            return nodes.union(*map(self._site_nodes.__getitem__, delta.sites))
+        return nodes.union(delta.rerouted_nodes)
 
     def list_path(self, channel: int, node: int) -> list[int]:
         """Return the nodes of the primary route of `channel`, from its origin to `node`."""
@@ -149,6 +155,7 @@ class UpdateBuilder:
             event_channels=changes.event_channels,
             event_targets=self._event_targets.get_targets(node),
             is_topology_changing=plan.directives.capacity_change is not None,
+            may_defer_confirmations=self._confirming_nodes is not None and node not in self._confirming_nodes,
         )
 
     def _load_topology(self) -> None:

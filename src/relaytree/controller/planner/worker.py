@@ -149,8 +149,15 @@ class WorkerState:
         if result is not None:
             delta = compute_delta(self.plan, result.plan)
             statistics = msgspec.to_builtins(result.statistics, enc_hook=np.generic.item)
-            delta = msgspec.structs.replace(delta, rerouted_nodes=result.rerouted_nodes)
-            entry = encode_delta(msgspec.structs.replace(delta, time_s=time.time(), statistics=statistics))
+            delta = msgspec.structs.replace(
+                delta,
+                rerouted_nodes=result.rerouted_nodes,
+                urgent_nodes=result.urgent_nodes,
+                confirming_nodes=result.confirming_nodes,
+                time_s=time.time(),
+                statistics=statistics,
+            )
+            entry = encode_delta(delta)
             self.plan = result.plan
         delay_s = max(0.0, engine.get_deadline_s() - time.monotonic())
         return StepResult(entry, delay_s, engine.find_switchover_trunks(), engine.find_delayed_paths())

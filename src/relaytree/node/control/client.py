@@ -313,14 +313,16 @@ class ControlClient:
             return False
         plan, state = self._node.plan, self._node.create_report(is_snapshot)
         self.complete_report(state)
-        if self.pool.has_tunnel or plan.directory.nodes[plan.index].role == "origin":
+        is_origin = plan.directory.nodes[plan.index].role == "origin"
+        if self.pool.has_tunnel or is_origin:
             self._is_verification_due.set()
         else:
             self._is_verification_due.clear()
         viewer_counts, state.viewer_counts = state.viewer_counts, {}
         encoded_state = msgspec.msgpack.encode(state)
         lag_ms = round(1000 * lag_s) if lag_s >= MIN_REPORTED_LAG_S else 0
-        if not (is_snapshot or viewer_counts or lag_ms) and encoded_state == self._previous_encoded_state:
+        is_due = is_snapshot or lag_ms or (is_periodic and any(each.deferred_report for each in sessions))
+        if not (is_due or viewer_counts) and encoded_state == self._previous_encoded_state:
             return False
         self._sequence += 1
         report = SequencedReport(self._start_epoch, self._sequence, state, pack_viewer_counts(viewer_counts))
@@ -329,8 +331,13 @@ class ControlClient:
             report.cut_sites = self._cut_sites
         encoded_report = encode_message(report)
         self._previous_encoded_state = encoded_state
+        has_fault = state.suspected_sources or state.quiet_sources or state.is_draining or report.cut_sites
+        is_deferrable = not (is_snapshot or is_periodic or is_origin or has_fault)
         for session in sessions:
-            self.pool.send_report(session, report, encoded_report)
+            if session.is_secondary and is_deferrable:
+                self.pool.defer_report(session, report)
+            else:
+                self.pool.send_report(session, report, encoded_report)
         return True
 
     def _answer_probe(self, session: Session, probe: Probe) -> None:

@@ -25,5 +25,5 @@ def merge_reports(previous: SequencedReport, report: SequencedReport) -> Sequenc
         report,
         state=replace(report.state, is_snapshot=previous.state.is_snapshot),
         viewer_counts=pack_viewer_counts(dict(zip(words[::2], words[1::2], strict=True))),
-        merged_count=previous.merged_count + 1,
+        merged_count=previous.merged_count + 1 + report.merged_count,
     )

@@ -4,6 +4,7 @@ A node keeps two connections and uses both at once, so the loss of one delays no
 It prefers frontends in two different sites other than its own: its two paths to the leader then share no trunk.
 Timeouts are short only while neither connection reaches a leader. See journal/control-connections.md.
 If one of them is silent then, the node also asks its neighbors for a *tunnel*, which it uses until they work again.
+In a large network, the first session that reaches a leader is the *primary* one. See journal/epoch-delivery.md.
 """
 
 import asyncio
@@ -18,11 +19,13 @@ from typing import Protocol
 import structlog
 
 from relaytree.model.control_messages import (
+    MAX_BROADCAST_NODE_COUNT,
     NODE_SILENCE_TIMEOUT_S,
     REPORT_INTERVAL_S,
     Acknowledgement,
     MessageToNode,
     SequencedReport,
+    SessionRole,
 )
 from relaytree.model.neighbors import Neighbor
 from relaytree.node.control.report_merging import merge_reports
@@ -72,6 +75,8 @@ class Session:
         self.is_cut_off = self.is_throttled = False  # As in `Acknowledgement`.
         self.is_rotated = False  # It works, and ends so that another frontend is tried.
         self.is_reporting = False  # The frontend asked for reports.
+        self.is_secondary = False  # As in the latest `SessionRole`.
+        self.deferred_report: SequencedReport | None = None  # The merged reports that only the primary session has.
         self.request_times_s: deque[float] = deque()  # Of the unacknowledged requests.
         # While the frontend is behind, the reports are merged until it has acknowledged this many more requests.
         self.waiting_report: SequencedReport | None = None
@@ -181,12 +186,34 @@ class SessionPool:
 
     def send_report(self, session: Session, report: SequencedReport, encoded_report: bytes) -> None:
         """Send `report`, or keep it while the frontend is behind by `REPORT_INTERVAL_S`. A later one replaces it."""
+        if session.deferred_report is not None:
+            report, session.deferred_report = merge_reports(session.deferred_report, report), None
+            encoded_report = encode_message(report)
         if session.waiting_report is not None:
             session.waiting_report = merge_reports(session.waiting_report, report)
         elif session.get_waiting_time_s(self._loop.time()) > REPORT_INTERVAL_S:
             session.waiting_report, session.awaited_request_count = report, len(session.request_times_s)
         else:
             self.send_request(session, encoded_report)
+
+    def defer_report(self, session: Session, report: SequencedReport) -> None:
+        """Keep `report` until the secondary `session` gets a later one, or ceases to be secondary."""
+        previous = session.deferred_report
+        session.deferred_report = report if previous is None else merge_reports(previous, report)
+
+    def _update_roles(self) -> None:
+        if self._listener.get_node_count() <= MAX_BROADCAST_NODE_COUNT:
+            primary = None
+        else:
+            sessions = (each for each in self.get_sessions() if each.is_reporting and each.has_leader)
+            primary = next(filter(self._is_answering, sessions), None)
+        for session in self.get_sessions():
+            if (is_secondary := primary not in (None, session)) != session.is_secondary:
+                session.is_secondary = is_secondary
+                session.connection.send(SessionRole(is_secondary))
+                if (report := session.deferred_report) is not None:
+                    session.deferred_report = None
+                    self.send_report(session, report, encode_message(report))
 
     @contextmanager
     def request_route(self, excluded_site: str) -> Iterator[asyncio.Future[Route]]:
@@ -243,6 +270,7 @@ class SessionPool:
         with suppress(OSError):
             await self._receive_messages(session, lambda: False)
         self._tunnels.remove(session)
+        self._update_roles()
         self._update_tunnel_requirement()
 
     def _update_tunnel_requirement(self) -> None:
@@ -345,6 +373,7 @@ class SessionPool:
             )
         finally:
             self._sessions[slot] = None
+            self._update_roles()
 
     async def _receive_messages(self, session: Session, is_obsolete: Callable[[], bool]) -> None:
         def handle_message(message: MessageToNode) -> bool:
@@ -387,6 +416,7 @@ class SessionPool:
             if session.route.site != self._avoided_site:
                 self._failed_slots.discard(self._sessions.index(session))
             self._rotate_if_leaderless(session)
+        self._update_roles()
         self._update_tunnel_requirement()
 
     def _record_response_time(self, session: Session, response_time_s: float) -> None:
@@ -415,6 +445,7 @@ class SessionPool:
         delay_s = _TIMER_RESOLUTION_S + RESPONSE_TIME_MULTIPLE * lateness_s if is_first_miss else math.inf
         self._start_response_timer(session, min(delay_s, RESPONSE_CHECK_INTERVAL_S))
         if lateness_s < RESPONSE_CHECK_INTERVAL_S:  # After a stall, the answer may be waiting to be read.
+            self._update_roles()
             self._update_tunnel_requirement()
             is_overdue = min(session.get_waiting_time_s(now_s), now_s - session.progress_time_s) >= timeout_s
             if is_overdue and (is_short or not session.connection.has_recent_data(timeout_s)):

@@ -80,6 +80,7 @@ class ForwardingCore:
         self._check_cpu_time_s = 0.0  # At the latest check or stall.
         self.has_unread_input = False  # The driver sets it if it has read only part of what has arrived.
         self._changed_viewer_counts: dict[int, int] = {}
+        self._reported_blocked_channels: set[int] = set()  # Of the latest report.
         self._origin_change_times_s: dict[int, float] = {}  # By channel.
         node.plan.stale_index_callbacks.append(self._discard_indexes)
         node.plan.descriptor_callbacks.append(self._update_rates)
@@ -354,6 +355,7 @@ class ForwardingCore:
                 self._origin_change_times_s.setdefault(index, node.clock())
             else:
                 self._origin_change_times_s.pop(index, None)
+        was_deferring = plan.may_defer_confirmations
         plan.apply_update(update)
         node.epoch_time_s = node.clock()
         node.environment.record_event("epoch_adopted", epoch=update.epoch, epoch_hash=update.epoch_hash)
@@ -368,16 +370,23 @@ class ForwardingCore:
         self._origin.handle_epoch(update)
         self.switchovers.handle_epoch(update.origin_assignments)
         node.due_spare_polls |= {channel: None for channel, poll in node.spare_polls.items() if poll.requested_kbps}
-        # The planner revokes an envelope that an unreported join cannot carry, and withdraws its refusal of one.
-        has_new_envelope = update.base_epoch is None or not node.channels.keys().isdisjoint(update.descriptors)
-        is_waiting = update.links and not all(channel.is_healthy for channel in node.off_primary_channels)
-        if is_waiting or has_new_envelope or update.refusals or plan.assignment_conflicts:
+        if self._is_report_urgent(update):
             node.report_callback()
-        elif update.links:
+        elif update.links or was_deferring:
             node.report_confirmation()
         if update.links:
             node.checks.request_check(node.epoch_time_s)
         node.environment.schedule_processing()
+
+    def _is_report_urgent(self, update: NodeUpdate) -> bool:
+        """The planner revokes an envelope that an unreported join cannot carry, and withdraws its refusal of one."""
+        node, plan = self.state, self.plan
+        if update.base_epoch is None or update.refusals or plan.assignment_conflicts:
+            return True
+        if plan.may_defer_confirmations:
+            return not self._changed_viewer_counts.keys().isdisjoint(update.descriptors)
+        is_waiting = bool(update.links) and not all(channel.is_healthy for channel in node.off_primary_channels)
+        return is_waiting or not node.channels.keys().isdisjoint(update.descriptors)
 
     def create_report(self, is_snapshot: bool) -> NodeReport:
         report = reporting.create_report(self.state, is_snapshot)
@@ -390,6 +399,7 @@ class ForwardingCore:
         report.shed_sources = self._shedder.list_shed_sources(self.state.clock())
         report.conflicting_channels = tuple(self.plan.assignment_conflicts)
         report.child_subscription_count = self.count_child_subscriptions()
+        self._reported_blocked_channels = set(report.blocked_channels)
         return report
 
     def set_report_callback(self, callback: Callable[[], None]) -> None:
@@ -609,6 +619,8 @@ class ForwardingCore:
             self._upstreams.update_detour(active)
         if route.is_detoured or not channel.is_healthy:
             node.off_primary_channels[channel] = None
+        if channel.index in self._reported_blocked_channels and channel.is_healthy:
+            self._report_unblocked_channel(channel.index)
         if channel.viewers.watcher is not None:
             self._notify_watcher(channel, channel.viewers.watcher)
         if channel.viewers.listener is None or channel.viewers.is_join_slow:
@@ -630,6 +642,12 @@ class ForwardingCore:
             if max(now_s - viewers.watch_time_s, round_trip_s) >= JOIN_REPORT_DELAY_S:
                 viewers.set_join_slow(True)
                 self.state.report_callback()
+
+    def _report_unblocked_channel(self, index: int) -> None:
+        """Until this report, the node gets every epoch at once, and the planner widens the channel's path."""
+        self._reported_blocked_channels.remove(index)
+        if self.plan.may_defer_confirmations:  # Otherwise the confirmation of the next epoch reports it.
+            self.state.report_callback()
 
     def _is_end_due(self, channel: Channel, now_s: float) -> bool:
         """Running streams wait for another route, or for the capacity to return."""

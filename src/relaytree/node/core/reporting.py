@@ -26,7 +26,7 @@ def create_report(node: NodeState, is_snapshot: bool) -> NodeReport:
         report.viewer_counts = {
             index: each.viewers.count for index, each in node.channels.items() if each.viewers.count
         }
-    report.is_awaiting_epoch = node.awaited_epoch > node.plan.epoch
+    report.awaited_epoch = node.awaited_epoch if node.awaited_epoch > node.plan.epoch else 0
     now_s, overload = node.clock(), node.overload
     report.is_overloaded = overload.is_slow(now_s) or now_s < overload.capacity_loss_time_s + RECOVERY_BOUND_S
     report.is_overloaded |= overload.is_starved(now_s)

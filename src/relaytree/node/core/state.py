@@ -731,9 +731,10 @@ class NodeState:
     def report_confirmation(self) -> None:
         """Report a change that only confirms an epoch or a move, and so lets the planner release a reservation.
 
-        In a large network, these are most of a sparse node's reports. On a busy host, the periodic one suffices.
+        In a large network, these are most of a node's reports. On a busy host, the periodic one always suffices.
         """
-        if not (self.is_batching and len(self.plan.directory.nodes) > MAX_BROADCAST_NODE_COUNT):
+        is_host_busy = self.is_batching and len(self.plan.directory.nodes) > MAX_BROADCAST_NODE_COUNT
+        if not (self.plan.may_defer_confirmations or is_host_busy):
             self.report_callback()
 
     def await_epoch(self, epoch: int) -> bool:
