@@ -100,7 +100,9 @@ def find_keys(sorted_keys: NDArray[np.uint32], keys: NDArray[np.uint32]) -> tupl
 def sort_distinct(values: NDArray[Any]) -> NDArray[Any]:
     """Return `np.unique(values)`, whose hash table takes 60 times as long on 20,000 keys."""
     values = np.sort(values)
-    return np.delete(values, np.flatnonzero(values[1:] == values[:-1]))
+    is_last = np.empty(len(values), np.bool_)
+    is_last[:-1], is_last[-1:] = values[1:] != values[:-1], True
+    return values.compress(is_last)
 
 
 def check_members(values: NDArray[Any], members: NDArray[Any]) -> NDArray[np.bool_]:

@@ -167,14 +167,24 @@ def get_changed_keys(table: Table, delta: TableDelta) -> NDArray[np.uint32]:
     return np.concatenate([row_keys, np.frombuffer(delta.deleted_keys, np.uint32)])
 
 
-def select_rows(table: Table, keys: NDArray[np.uint32]) -> tuple[Table, NDArray[np.bool_]]:
-    """Return one row for each of `keys`, and whether `table` has it. A missing row is zero apart from its key."""
-    positions, is_present = find_keys(compute_table_keys(table), keys)
-    rows = table.take(positions, mode="clip") if len(table) else np.empty(len(keys), table.dtype)
-    missing_rows, missing_keys = np.zeros(np.count_nonzero(~is_present), table.dtype), keys[~is_present]
-    first_field, second_field = (table.dtype.names or ())[:2]
-    missing_rows[first_field], missing_rows[second_field] = missing_keys >> 16, missing_keys & 0xFFFF
-    rows[~is_present] = missing_rows
+def select_rows(
+    table: Table, keys: NDArray[np.uint32], table_keys: NDArray[np.uint32] | None = None
+) -> tuple[Table, NDArray[np.bool_]]:
+    """Return one row for each of `keys`, and whether `table` has it. A missing row is zero apart from its key.
+
+    `table_keys` is `compute_table_keys(table)`, if the caller has it.
+    """
+    if len(table):
+        table_keys = compute_table_keys(table) if table_keys is None else table_keys
+        positions = table_keys.searchsorted(keys)
+        rows, is_present = table.take(positions, mode="clip"), table_keys.take(positions, mode="clip") == keys
+    else:
+        rows, is_present = np.empty(len(keys), table.dtype), np.zeros(len(keys), np.bool_)
+    if missing_count := len(keys) - np.count_nonzero(is_present):
+        missing_rows, missing_keys = np.zeros(missing_count, table.dtype), keys[~is_present]
+        first_field, second_field = (table.dtype.names or ())[:2]
+        missing_rows[first_field], missing_rows[second_field] = missing_keys >> 16, missing_keys & 0xFFFF
+        rows[~is_present] = missing_rows
     return rows, is_present
 
 
@@ -271,8 +281,13 @@ def _apply_table_delta(table: Table, delta: TableDelta) -> Table:
     keys, row_keys = compute_table_keys(table), compute_table_keys(rows)
     if np.any(row_keys[1:] <= row_keys[:-1]):
         raise ValueError("the rows are not sorted by key")
-    positions, is_present = find_keys(keys, get_changed_keys(table, delta))
-    removed_positions = positions[is_present]
-    insert_positions = np.searchsorted(np.delete(keys, removed_positions), row_keys)
-    kept_rows = np.delete(_view_opaque_rows(table), removed_positions)
-    return np.insert(kept_rows, insert_positions, _view_opaque_rows(rows)).view(table.dtype)
+    if not len(table):
+        return rows.copy()
+    # Each row is copied once. A new row first gets the copy of another one.
+    positions, is_present = find_keys(keys, np.frombuffer(delta.deleted_keys, np.uint32))
+    indexes = np.delete(np.arange(len(table)), positions[is_present])
+    positions, is_present = find_keys(keys.take(indexes), row_keys)
+    is_new = ~is_present
+    new_table = _view_opaque_rows(table).take(np.insert(indexes, positions[is_new], 0))
+    new_table.put(positions + np.cumsum(is_new) - is_new, _view_opaque_rows(rows))
+    return new_table.view(table.dtype)

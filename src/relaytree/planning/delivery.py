@@ -13,7 +13,7 @@ def list_path_nodes(network: Network, channels: NDArray[np.intp], edges: NDArray
     is_on_path = np.zeros(len(network.state.nodes), np.bool_)
     while len(nodes):
         is_on_path[nodes] = True
-        nodes = parents[channels, nodes]
+        nodes = parents[channels, nodes].astype(np.intp)
         has_parent = nodes < len(is_on_path)
         channels, nodes = channels[has_parent], nodes[has_parent]
     return tuple(np.flatnonzero(is_on_path).tolist())

@@ -20,7 +20,7 @@ from relaytree.model.node_plan import (
     compress_site_update,
     encode_directory,
 )
-from relaytree.model.plan import Plan, Table, compute_parents, select_used_parents, sort_distinct
+from relaytree.model.plan import Plan, compute_parents, compute_table_keys, select_used_parents, sort_distinct
 from relaytree.model.plan_delta import PlanDelta, apply_delta, get_changed_keys, select_rows, view_route_words
 from relaytree.model.refusal import Refusal, Resource, describe_refusal
 from relaytree.model.topology import Node, NodeRole
@@ -30,13 +30,29 @@ MAX_HISTORY_LENGTH = 64
 _MIN_COMPRESSED_ROUTE_BYTES = 8 << 10
 
 
+class _LinkKeys:
+    """Keys of links, grouped by the node at either end."""
+
+    __slots__ = ("_keys", "_offsets", "nodes")
+
+    def __init__(self, keys: NDArray[np.uint32], node_count: int) -> None:
+        ends = keys.view(np.uint16)
+        counts = np.bincount(ends, minlength=node_count)
+        self.nodes = np.flatnonzero(counts)
+        self._keys = keys.take(ends.argsort(kind="stable") // 2).data
+        self._offsets = np.append(0, counts.cumsum()).data
+
+    def get_keys(self, node: int) -> memoryview:
+        return self._keys[self._offsets[node] : self._offsets[node + 1]]
+
+
 @dataclass(frozen=True)
 class _ChangedKeys:
     """What one delta changed, without the values."""
 
     site_channels: dict[int, bytes | None]  # As in SiteUpdate.channels.
     local_tree_sites: frozenset[int]
-    link_keys: NDArray[np.uint32]
+    link_keys: _LinkKeys
     refusal_keys: NDArray[np.uint32]
     descriptor_channels: tuple[int, ...]
     viewer_edge_sites: tuple[int, ...]
@@ -52,7 +68,7 @@ class UpdateBuilder:
         self._history: deque[_ChangedKeys] = deque(maxlen=MAX_HISTORY_LENGTH)
         self._hashes = deque([epoch_hash], maxlen=MAX_HISTORY_LENGTH + 1)  # Of consecutive epochs, the latest first.
         self._changes_by_base: dict[int | None, _Changes] = {}
-        self._event_targets = _EventTargets(self.plan)
+        self._event_targets, self._link_keys = _EventTargets(self.plan), compute_table_keys(self.plan.links)
         self._confirming_nodes: frozenset[int] | None = None  # As in the latest `PlanDelta`.
         # Of the result of the latest `apply_delta`: the nodes whose changes must not wait. None: all of them.
         self.urgent_nodes: set[int] | None = None
@@ -65,7 +81,7 @@ class UpdateBuilder:
         self.plan = apply_delta(self.plan, delta, overwrite_routes=True)
         self.epoch_hash = epoch_hash
         self._changes_by_base.clear()
-        self._event_targets = _EventTargets(self.plan)
+        self._event_targets, self._link_keys = _EventTargets(self.plan), compute_table_keys(self.plan.links)
         if delta.is_snapshot:
             self._hashes.clear()
         self._hashes.appendleft(epoch_hash)
@@ -76,7 +92,7 @@ class UpdateBuilder:
         keys = _ChangedKeys(
             site_channels={site: update.channels for site, update in delta.sites.items()},
             local_tree_sites=frozenset(site for site, update in delta.sites.items() if update.local_trees is not None),
-            link_keys=get_changed_keys(self.plan.links, delta.links),
+            link_keys=_LinkKeys(get_changed_keys(self.plan.links, delta.links), len(self.plan.topology.nodes)),
             refusal_keys=get_changed_keys(self.plan.refusals, delta.refusals),
             descriptor_channels=tuple(delta.descriptors),
             viewer_edge_sites=tuple(delta.viewer_edges),
@@ -90,7 +106,7 @@ class UpdateBuilder:
             self.urgent_nodes = nodes.union(delta.urgent_nodes, delta.confirming_nodes or ())
         if self._confirming_nodes is not None and previous_confirming_nodes is not None:
             nodes |= self._confirming_nodes - previous_confirming_nodes  # They may have deferred a confirmation.
-        nodes.update(np.flatnonzero(np.bincount(keys.link_keys.view(np.uint16))).tolist())
+        nodes.update(keys.link_keys.nodes.tolist())
         if delta.rerouted_nodes is None or len(self.plan.topology.nodes) <= MAX_BROADCAST_NODE_COUNT:
             return nodes.union(*map(self._site_nodes.__getitem__, delta.sites))
         return nodes.union(delta.rerouted_nodes)
@@ -130,7 +146,7 @@ class UpdateBuilder:
         changes = self._changes_by_base.get(base_epoch)
         if changes is None:
             history = None if base_epoch is None else list(islice(reversed(self._history), plan.epoch - base_epoch))
-            changes = self._changes_by_base[base_epoch] = _Changes(plan, history)
+            changes = self._changes_by_base[base_epoch] = _Changes(plan, self._link_keys, history)
         site = plan.topology.nodes[node].site
         compressed_site = changes.get_compressed_site_update(site)
         return NodeUpdate(
@@ -196,20 +212,21 @@ class _EventTargets:
 class _Changes:
     """The current values of every key in `history`, grouped by node; the whole plan if `history` is None."""
 
-    def __init__(self, plan: Plan, history: list[_ChangedKeys] | None) -> None:
-        self._plan, self._history = plan, history
+    def __init__(self, plan: Plan, plan_link_keys: NDArray[np.uint32], history: list[_ChangedKeys] | None) -> None:
+        self._plan, self._plan_link_keys, self._history = plan, plan_link_keys, history
+        self._route_words = view_route_words(plan.routes)
         self.event_channels = tuple({event.channel for event in plan.directives.events})
         self._site_updates: dict[int, SiteUpdate | None] = {}
         self._compressed_site_updates: dict[int, bytes | None] = {}
         if history is None:
-            links, self._refusals = plan.links, plan.refusals
+            self._link_keys, self._refusals = [_LinkKeys(plan_link_keys, len(plan.topology.nodes))], plan.refusals
             self._is_refused = np.ones(len(plan.refusals), np.bool_)
             self.descriptors, self.origin_assignments = plan.descriptors, plan.origin_assignments
         else:
-            links, _ = _select_changed_rows(plan.links, [keys.link_keys for keys in history])
-            self._refusals, self._is_refused = _select_changed_rows(
-                plan.refusals, [keys.refusal_keys for keys in history]
-            )
+            self._link_keys = [keys.link_keys for keys in history]
+            refusal_keys = sort_distinct(np.concatenate([keys.refusal_keys for keys in history]))
+            refusals = plan.refusals if len(refusal_keys) else plan.refusals[:0]
+            self._refusals, self._is_refused = select_rows(refusals, refusal_keys)
             self.descriptors = {
                 channel: plan.descriptors[channel] for keys in history for channel in keys.descriptor_channels
             }
@@ -218,15 +235,15 @@ class _Changes:
             }
         sites = plan.viewer_edges if history is None else [site for keys in history for site in keys.viewer_edge_sites]
         self.viewer_edges = {site: plan.viewer_edges[site] for site in sites}
-        node_bounds = np.arange(len(plan.topology.nodes) + 1)
-        link_ends = np.concatenate([links["source"], links["target"]])
-        self._links, self._link_order = links, np.argsort(link_ends, kind="stable")
-        self._link_offsets = [0, *np.bincount(link_ends, minlength=len(plan.topology.nodes)).cumsum().tolist()]
-        self._refusal_offsets: list[int] = np.searchsorted(self._refusals["edge"], node_bounds).tolist()
+        self._refusal_offsets = np.searchsorted(self._refusals["edge"], np.arange(len(plan.topology.nodes) + 1)).data
 
     def get_links(self, node: int) -> bytes:
-        start, end = self._link_offsets[node : node + 2]
-        return self._links.take(self._link_order[start:end], mode="wrap").tobytes() if start < end else b""
+        if not (data := b"".join([each.get_keys(node) for each in self._link_keys])):
+            return b""
+        keys = np.frombuffer(data, np.uint32)
+        if len(self._link_keys) > 1:
+            keys = sort_distinct(keys)
+        return select_rows(self._plan.links, keys, self._plan_link_keys)[0].tobytes()
 
     def describe_refusals(self, node: int) -> dict[int, Refusal | None]:
         start, end = self._refusal_offsets[node : node + 2]
@@ -257,7 +274,7 @@ class _Changes:
         return self._compressed_site_updates[site]
 
     def _create_site_update(self, site: int) -> SiteUpdate | None:
-        words, local_trees = view_route_words(self._plan.routes[site]), self._plan.local_trees[site]
+        words, local_trees = self._route_words[site], self._plan.local_trees[site]
         if self._history is None:
             return SiteUpdate(None, words.tobytes(), local_trees.tobytes())
         changes = [keys.site_channels[site] for keys in self._history if site in keys.site_channels]
@@ -268,9 +285,4 @@ class _Changes:
         if None in changes:
             return SiteUpdate(None, words.tobytes(), encoded_trees)
         channels = sort_distinct(np.frombuffer(b"".join(filter(None, changes)), np.uint16))
-        return SiteUpdate(channels.tobytes(), words[channels].tobytes(), encoded_trees)
-
-
-def _select_changed_rows(table: Table, key_arrays: list[NDArray[np.uint32]]) -> tuple[Table, NDArray[np.bool_]]:
-    keys = sort_distinct(np.concatenate(key_arrays))
-    return select_rows(table if len(keys) else table[:0], keys)
+        return SiteUpdate(channels.tobytes(), words.take(channels).tobytes(), encoded_trees)
