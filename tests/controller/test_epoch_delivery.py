@@ -5,12 +5,14 @@ import dataclasses
 from types import SimpleNamespace
 
 import msgspec
+import pytest
 
-from relaytree.controller.frontend.distributor import Distributor, NodeSession
+from relaytree.controller.frontend.distributor import PACED_UPDATE_INTERVAL_S, Distributor, NodeSession
 from relaytree.controller.frontend.update_builder import MAX_BROADCAST_NODE_COUNT
-from relaytree.model.node_plan import NodeUpdate
+from relaytree.model.node_plan import LINK_FORMAT, NodeUpdate
 from relaytree.model.plan import create_empty_plan
-from relaytree.model.plan_delta import PlanDelta, compute_delta, compute_snapshot
+from relaytree.model.plan_delta import PlanDelta, TableDelta, compute_delta, compute_snapshot
+from relaytree.model.reports import NodeReport
 from relaytree.runtime.messages import LENGTH_PREFIX
 from tests.support import planning
 from tests.support.plan_validation import validate_plan
@@ -36,9 +38,7 @@ async def test_epoch_that_does_not_affect_a_node_waits_for_its_next_request(monk
             await asyncio.sleep(0)
 
     def list_epochs(node):
-        return [
-            msgspec.msgpack.decode(data[LENGTH_PREFIX.size :], type=NodeUpdate).epoch for data in messages[node] if data
-        ]
+        return [decode_update(data).epoch for data in messages[node] if data]
 
     task = asyncio.create_task(distributor.run())
     await asyncio.sleep(0)
@@ -81,3 +81,110 @@ async def test_path_of_a_blocked_pair_precedes_the_other_nodes_of_a_large_epoch(
     path = list(reversed(validate_plan(plan, driver.pairs).paths[0, edge]))
     assert len(path) > 2
     assert receivers[: len(path)] == path
+
+
+class LargeNetwork:
+    """A distributor on a virtual clock. The edges with odd indexes have it as their secondary frontend."""
+
+    def __init__(self, monkeypatch) -> None:
+        self.now_s, self.distributor = 0.0, Distributor()
+        monkeypatch.setattr(
+            "relaytree.controller.frontend.distributor.time", SimpleNamespace(monotonic=self.get_time_s)
+        )
+        topology = planning.create_topology([MAX_BROADCAST_NODE_COUNT + 10], [planning.create_trunk(0, 1)])
+        self.distributor.apply_delta(compute_snapshot(dataclasses.replace(create_empty_plan(topology), epoch=1)), "")
+        self.updates: list[tuple[int, NodeUpdate]] = []
+        for node in range(1, 7):
+            connection = SimpleNamespace(is_closed=False, backlog_bytes=0, send=id)
+            connection.send_encoded = lambda data, node=node: data and self.updates.append((node, decode_update(data)))
+            self.distributor.add_session(node, NodeSession(connection, 1, 1, 0.0, is_secondary=node % 2 == 1))
+
+    def get_time_s(self) -> float:
+        return self.now_s
+
+    async def run_for(self, duration_s: float) -> list[int]:
+        """Return the receivers of the updates since the previous call."""
+        self.now_s += duration_s
+        self.distributor.handle_tick()
+        task = asyncio.create_task(self.distributor.run())
+        for _ in range(5):
+            await asyncio.sleep(0)
+        task.cancel()
+        self.previous_updates, self.updates = dict(self.updates), []
+        return list(self.previous_updates)
+
+    async def save_epoch(self, changed_nodes, urgent_nodes=(), confirming_nodes=(), **fields) -> list[int]:
+        epoch = self.distributor.epoch + 1
+        rows = b"".join(LINK_FORMAT.pack(0, node, epoch, epoch, 0, 1.0, 2.0) for node in changed_nodes)
+        delta = PlanDelta(epoch, links=TableDelta(rows), rerouted_nodes=(), **fields)
+        self.distributor.apply_delta(
+            msgspec.structs.replace(delta, urgent_nodes=urgent_nodes, confirming_nodes=confirming_nodes), ""
+        )
+        return await self.run_for(0.0)
+
+
+@pytest.fixture
+async def network(monkeypatch):
+    network = LargeNetwork(monkeypatch)
+    assert await network.run_for(0.0) == []
+    return network
+
+
+def decode_update(data: bytes) -> NodeUpdate:
+    return msgspec.msgpack.decode(data[LENGTH_PREFIX.size :], type=NodeUpdate)
+
+
+async def test_changes_that_nothing_waits_for_are_paced_and_skip_the_secondary_frontend(network):
+    assert await network.save_epoch([1, 2]) == [2]
+    for _ in range(4):
+        assert await network.save_epoch([1, 2]) + await network.run_for(PACED_UPDATE_INTERVAL_S / 5) == []
+    assert await network.run_for(PACED_UPDATE_INTERVAL_S / 4) == [2]
+    update = network.previous_updates[2]
+    assert (update.base_epoch, update.epoch, update.may_defer_confirmations) == (2, 6, True)
+    assert [row[:3] for row in LINK_FORMAT.iter_unpack(update.links)] == [(0, 2, 6)]
+    assert await network.run_for(10.0) == []
+
+
+async def test_urgent_node_gets_the_paced_changes_of_earlier_epochs_at_once(network):
+    assert sorted(await network.save_epoch([1, 2, 4], urgent_nodes=(1, 2, 6))) == [1, 2, 4]
+    assert await network.save_epoch([1, 2, 4]) == []
+    assert await network.save_epoch([], urgent_nodes=(1, 2, 6)) == [2]
+    assert sorted(await network.run_for(PACED_UPDATE_INTERVAL_S)) == [1, 4]
+
+
+async def test_reports_make_updates_urgent_only_while_the_node_waits(network):
+    distributor = network.distributor
+    await network.save_epoch([2, 4, 6])
+    for node, fields in {2: {"blocked_channels": [0]}, 4: {"excess_kbps": {1: 9}}, 6: {"awaited_epoch": 4}}.items():
+        distributor.record_report(distributor.sessions[node], NodeReport(node, 1, 2, **fields))
+    assert await network.save_epoch([]) == [6, 2]
+    assert await network.save_epoch([4]) == [4, 6, 2]
+    distributor.record_report(distributor.sessions[2], NodeReport(2, 1, 4))
+    assert await network.save_epoch([2, 6]) == []
+
+
+async def test_node_is_told_at_once_that_the_planner_waits_for_its_confirmation(network):
+    await network.save_epoch([2, 4])
+    assert await network.save_epoch([], confirming_nodes=(2,)) == [2]
+    assert not network.previous_updates[2].may_defer_confirmations
+    assert await network.save_epoch([], confirming_nodes=(2,)) == []
+    assert await network.save_epoch([2, 4], confirming_nodes=(2,)) == [2]
+
+
+async def test_loss_reaches_every_session_at_once_and_the_primary_ones_first(network):
+    await network.save_epoch([2, 4, 6])
+    assert await network.save_epoch([4, 5], lost_nodes=frozenset({9})) == [4, 2, 6, 5, 1, 3]
+    assert await network.save_epoch([4, 5], urgent_nodes=None) == [4, 5]
+
+
+async def test_secondary_frontend_sends_the_epochs_that_the_primary_one_fails_to_send(network):
+    distributor, receivers = network.distributor, []
+    for _ in range(2):
+        await network.save_epoch([1, 3, 5])
+        distributor.record_report(distributor.sessions[3], NodeReport(3, 1, distributor.epoch - 1))
+        for node in (1, 3):
+            distributor.answer_request(distributor.sessions[node], b"", is_periodic=True)
+        receivers.append(await network.run_for(1.0))
+    assert receivers == [[], [1]]
+    distributor.set_role(distributor.sessions[5], is_secondary=False)
+    assert await network.run_for(0.0) == [5]

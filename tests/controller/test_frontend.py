@@ -4,6 +4,7 @@ import asyncio
 import dataclasses
 import random
 import time
+from collections import defaultdict
 from contextlib import suppress
 
 import msgspec
@@ -33,6 +34,7 @@ from relaytree.model.node_plan import NodeUpdate, OriginStart
 from relaytree.model.plan import create_empty_plan
 from relaytree.model.plan_delta import compute_delta, compute_snapshot, encode_delta
 from relaytree.model.reports import NodeReport
+from relaytree.node.control import client as control_client
 from relaytree.node.control import sessions as control_sessions
 from relaytree.node.control.client import open_frontend_connection
 from relaytree.runtime.control_protocols import FRONTEND_PROTOCOL
@@ -306,3 +308,35 @@ async def test_saturated_frontend_takes_one_urgent_report_between_two_periodic_o
     await wait_until(lambda: leader.get_viewer_count() == viewer_count)
     report_count = leader.reports.reports[EDGE].sequence - first_sequence
     assert report_count <= 6 + 3 * (time.monotonic() - start_time_s) / REPORT_INTERVAL_S
+
+
+async def test_urgent_reports_of_a_large_network_use_one_frontend_until_it_is_silent(leader, monkeypatch):
+    monkeypatch.setattr(control_sessions, "MAX_BROADCAST_NODE_COUNT", 0)
+    monkeypatch.setattr(control_client.ControlClient, "_send_periodic_reports", lambda _client: asyncio.sleep(0))
+    received_reports, silent_frontends = defaultdict(list), set()
+    handle_message = frontend_service.Frontend._handle_node_message
+
+    def record_message(frontend, session, message):
+        if frontend not in silent_frontends:
+            handle_message(frontend, session, message)
+            if isinstance(message, SequencedReport) and not (message.is_periodic or message.state.is_snapshot):
+                received_reports[frontend].append(message)
+
+    async def report_viewers(channel: int) -> None:
+        node.set_viewer_count(channel, 1)
+        node.request_report()
+        await wait_until(lambda: leader.get_viewer_count() == channel + 1)
+
+    monkeypatch.setattr(frontend_service.Frontend, "_handle_node_message", record_message)
+    monkeypatch.setattr(control_sessions.SessionPool, "_get_answer_timeout_s", lambda _pool: 0.5)
+    node = await leader.start_edge()
+    await report_viewers(0)
+    await asyncio.sleep(0.5)
+    received_reports.clear()
+    for channel in range(1, 6):
+        await report_viewers(channel)
+    (primary,) = received_reports
+    silent_frontends.add(primary)
+    await report_viewers(6)
+    (secondary,) = received_reports.keys() - {primary}
+    assert compute_current_demand([secondary._reports.reports[EDGE]]).channels.tolist() == list(range(7))

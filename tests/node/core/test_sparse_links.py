@@ -151,3 +151,19 @@ def test_sparse_nodes_batch_for_longer_only_on_a_busy_host(wait_ratio, expected_
     for index in range(30):
         controller.adjust_tick(0.0, 1000 * index, math.floor(1000 * index * wait_ratio))
     assert (controller.leaf_tick_s, controller.relay_tick_s) == pytest.approx(expected_ticks_s)
+
+
+def test_deferred_confirmation_is_sent_when_the_planner_waits_for_it():
+    overlay, _ = start_overlay(1)
+    leaf, report_times_s = overlay.get_process(LEAF).core, []
+    leaf.set_report_callback(lambda: report_times_s.append(overlay.network.now_s))
+    epoch, row = leaf.plan.epoch, leaf.plan.incoming_links[STANDBY]._replace(limit_kbps=LIMIT_KBPS // 2)
+    links, descriptors = LINK_FORMAT.pack(*row), {0: leaf.plan.get_descriptor(0)}
+    leaf.create_report(is_snapshot=False)
+    leaf.apply_update(
+        NodeUpdate(epoch + 1, "", epoch, links=links, descriptors=descriptors, may_defer_confirmations=True)
+    )
+    overlay.network.run_for(0.5)
+    assert not report_times_s
+    leaf.apply_update(NodeUpdate(epoch + 2, "", epoch + 1))
+    assert report_times_s
