@@ -153,5 +153,11 @@ def test_sending_key_continues_the_session_through_key_updates(process_directory
     outputs = [bytes(session.encrypt_segment(data)) for _ in range(4)]
     assert sorted(len(output) - len(data) for output in outputs) == [66, 93, 93, 93]  # A KeyUpdate has 27 bytes.
     assert [decrypt_output(output) for output in outputs] == [data] * 4
+    for size in range(1, 60):  # Each split of two records. One piece has the size of the first record.
+        for plaintext in b"a" * 10, b"b" * 5:
+            client.sendall(plaintext)
+        records = client.bio_read(1 << 16)
+        pieces = (piece for piece in (records[:size], records[size:]) if piece)
+        assert b"".join(session.decrypt_data(piece)[0] for piece in pieces) == b"a" * 10 + b"b" * 5
     with pytest.raises(SSL.ZeroReturnError):
         decrypt_output(session.encrypt_final_alert())

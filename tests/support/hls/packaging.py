@@ -11,6 +11,7 @@ from relaytree.node.ingest.hls_numbering import SegmentNumbering
 from relaytree.node.ingest.mpegts_packets import create_packet
 from relaytree.node.interface import RECORD_OFFSET, HistoryOutline
 from relaytree.node.output.hls.packager import Packager, parse_request
+from relaytree.node.output.hls.playlists import render_media_playlist
 from relaytree.node.stamps import STAMPED_FLAG, remove_stamp
 from tests.support.hls import sources
 from tests.support.hls.clients import Recording, parse_playlist
@@ -82,7 +83,9 @@ def create_packager():
 
 
 def read_resource(packager, name, player_position=(0, False)):
-    content = packager.find_content(parse_request(name, player_position))
+    content = packager.find_content(request := parse_request(name, player_position))
+    if content and name.endswith(".m3u8") and not packager._former_windows:  # The cache must change no playlist.
+        assert content.chunks == [render_media_playlist(packager._window, (), request.format)]
     return content and b"".join(content.chunks)
 
 

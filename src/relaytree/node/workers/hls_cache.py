@@ -31,6 +31,8 @@ REQUEST_PREFIXES = (b"GET /v1/hls/", b"HEAD /v1/hls/")
 _REQUEST_LINE = re.compile(
     r"(GET|HEAD) /v1/hls/([\w-]+)/([^/? ]+)/([\d.-]+(?:ts|m4s|mp4)|[^/ ]+)(?:\?\S*)? HTTP/1\.([01])\r\n", re.ASCII
 )
+# The usual resources. `_REQUEST_LINE` reads each of them unchanged.
+_PLAIN_RESOURCE = re.compile(rb"[\d.-]+(?:ts|m4s|mp4)|[\w-]+\.m3u8(?:\?[\w=&]*)?")
 _BODY_HEADER = re.compile(r"\n(?:content-length:(?![ \t]*0+[ \t]*\r)|transfer-encoding:)")
 _END_OF_HEADERS = b"\r\n\r\n"
 # In seconds of media: the least that a response costs its session, and the cost of a message to the relay process.
@@ -58,11 +60,15 @@ class _Client:
     connection: Connection
     time_s: float  # Of its latest request.
     input: bytes = b""  # After the open request.
-    lease_key: LeaseKey | None = None  # None without an open request.
+    has_request: bool = False
+    # The next six fields are from the latest request. The first two are its bytes before and after the resource.
+    request_start: bytes = b""
+    request_end: bytes = b""
+    lease_key: LeaseKey = "", ""
     resource: str = ""
-    is_detached: bool = False
     is_head: bool = False
     is_persistent: bool = True
+    is_detached: bool = False
     response: _Response | None = None
 
 
@@ -102,10 +108,16 @@ class HlsCache:
         if (client := self.clients.get(connection.id)) is None:
             client = self.clients[connection.id] = _Client(connection, time.monotonic())
         client.input += data
-        if not client.lease_key and self._parse_request(client):
+        if client.has_request or not self._parse_request(client):
+            return
+        if self._ready_clients:
             self._ready_clients.append(client)
-            if not self._is_slice_scheduled:
-                self._run_slice()
+            return
+        start_time_s = time.monotonic()
+        sent_bytes = self._advance_request(client, start_time_s)
+        self._record_work(time.monotonic() - start_time_s, sent_bytes)
+        if self._ready_clients:
+            self._schedule_slice()
 
     def apply_command(self, command: HlsCommand) -> None:
         if command.pid != self._pid:
@@ -132,15 +144,23 @@ class HlsCache:
 
     def _parse_request(self, client: _Client) -> bool:
         """Open the client's next request, if its input has a complete one that this cache can answer."""
-        data = client.input
+        data, request_start, request_end = client.input, client.request_start, client.request_end
+        is_similar = request_start and data.startswith(request_start) and data.endswith(request_end)
+        if is_similar and (match := _PLAIN_RESOURCE.fullmatch(data, len(request_start), len(data) - len(request_end))):
+            client.input, client.resource, client.has_request = b"", match[0].decode(), True
+            return True
         if (end := data.find(_END_OF_HEADERS) + len(_END_OF_HEADERS)) < len(_END_OF_HEADERS):
             is_possible = any(prefix.startswith(data[: len(prefix)]) for prefix in REQUEST_PREFIXES)
             if is_possible and len(data) < READ_WINDOW_BYTES:
                 return False
         head = data[:end].decode("latin-1")
-        if (match := _REQUEST_LINE.match(head)) and not _BODY_HEADER.search(head := head.lower()):
-            method, token, channel, client.resource, minor_version = match.groups()
-            client.input, client.lease_key, client.response = data[end:], (token, unquote(channel)), None
+        if (line := _REQUEST_LINE.match(head)) and not _BODY_HEADER.search(head := head.lower()):
+            method, token, channel, client.resource, minor_version = line.groups()
+            client.input, client.lease_key, client.has_request = data[end:], (token, unquote(channel)), True
+            client.request_start, client.request_end = (
+                data[: line.start(4)],
+                data[line.start(5) - len(" HTTP/1.") : end],
+            )
             client.is_head = method == "HEAD"
             client.is_persistent = minor_version == "1" and "\nconnection: close" not in head
             return True
@@ -189,6 +209,8 @@ class HlsCache:
         for client in self._fetching_clients.pop(command.key, ()):
             client.response = response
             self._ready_clients.append(client)
+        if command.next_resource:
+            self._fetching_clients.setdefault((command.key[0], command.next_resource, False, NO_POSITION), [])
         self._record_work(time.monotonic() - start_time_s, 0)
 
     def _schedule_slice(self) -> None:
@@ -209,7 +231,6 @@ class HlsCache:
     def _advance_request(self, client: _Client, now_s: float) -> int:
         """Answer the open request, or make it wait for what it lacks. Return the size of the body that was sent."""
         client.time_s, key = now_s, client.lease_key
-        assert key is not None
         if (lease := self._leases.get(key)) is None:
             lease = self._leases[key] = _Lease()
         if lease.expiry_time_s <= now_s or lease.spent_s >= LEASE_DURATION_S:
@@ -232,7 +253,7 @@ class HlsCache:
     def _find_response(self, client: _Client, lease_key: LeaseKey, lease: _Lease) -> _Response | None:
         """Return the cached response, or make `client` wait for it."""
         resource, (session_token, channel_name) = client.resource, lease_key
-        is_reload = ".m3u8" in resource and "_HLS_msn=" not in resource
+        is_reload = "_HLS_msn=" not in resource and ".m3u8" in resource
         key = channel_name, resource, client.is_head, lease.position if is_reload else NO_POSITION
         if (response := self._responses.get(key)) is None:
             if (clients := self._fetching_clients.get(key)) is None:
@@ -248,7 +269,7 @@ class HlsCache:
         if not client.is_persistent:
             connection.close()
         elif connection.id in self.clients:  # Otherwise it has closed.
-            client.lease_key = None
+            client.has_request = False
             if client.input and self._parse_request(client):
                 self._ready_clients.append(client)
             else:

@@ -52,12 +52,13 @@ class LeaseRefusal(_HlsMessage):
 
 
 class Resource(_HlsMessage):
-    """The answer to a `Fetch`."""
+    """The answer to a `Fetch`, or to the `next_resource` of an earlier one. Media may also come without either."""
 
     pid: int
     key: ResourceKey
     head: bytes
     body: list[bytes | tuple[int, int]]  # Bytes, or their offset and size in the `FrameStore`.
+    next_resource: str = ""  # A GET of this resource of the channel will be answered without a `Fetch`.
     is_cacheable: bool = False
     duration_s: float = 0.0  # Of the media in `body`.
     segment_index: int = 0  # Of that media.

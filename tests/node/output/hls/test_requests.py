@@ -7,6 +7,7 @@ import os
 import shutil
 import time
 from dataclasses import dataclass
+from functools import partial
 from types import SimpleNamespace
 from urllib.parse import urljoin
 
@@ -14,15 +15,15 @@ import aiohttp
 import pytest
 from yarl import URL
 
-from relaytree.node.output.hls import budgets, channel_list
-from relaytree.node.workers import hls_messages, pool
+from relaytree.node.output.hls import budgets, channel_list, part_subscriptions, streams
+from relaytree.node.workers import hls_cache, hls_messages, pool
 from relaytree.node.workers.hls_cache import HlsCache
 from relaytree.runtime.config import hash_token
 from relaytree.runtime.https_certificate import ServerCertificate
 from relaytree.runtime.tls import create_http_client_context
 from tests.support.fake_data_plane import FakeDataPlane, ServedNode, serve_fake_node
 from tests.support.hls import sources
-from tests.support.hls.clients import check_playlist, fetch, open_session
+from tests.support.hls.clients import check_playlist, fetch, open_session, parse_playlist
 from tests.support.replicas import create_replica_config
 from tests.support.waiting import wait_until
 
@@ -103,7 +104,7 @@ async def test_blocked_requests_get_the_next_part(payloads, tmp_path, monkeypatc
     )
     async with serve_edge(payloads, worker_count, *tls) as edge:
         hint = await edge.fetch_hint()
-        reload_name = "media.m3u8?_HLS_msn={}&_HLS_part={}".format(*hint.split("."))
+        reload_name = format_reload_name(hint)
         requests = [asyncio.create_task(edge.fetch(name)) for name in (reload_name, *[hint] * 12)]
         assert not (await asyncio.wait(requests, timeout=0.3))[0]
         edge.publish_frames(PART_FRAME_COUNT)
@@ -114,6 +115,104 @@ async def test_blocked_requests_get_the_next_part(payloads, tmp_path, monkeypatc
         assert await edge.fetch(segment_name) == (200, b"".join(payloads[: 10 * PART_FRAME_COUNT]))
         assert len(edge.node.pool.processes) == worker_count
         assert edge.node.data_plane.viewer_count == 1
+
+
+def format_reload_name(hint: str, query: str = "") -> str:
+    return "media.m3u8?{}_HLS_msn={}&_HLS_part={}".format(query, *hint.split("."))
+
+
+def record_fetches(edge) -> list[str]:
+    """Return a list to which the resource of each later `Fetch` is appended."""
+    resources, handle_event = [], edge.node.pool.handle_hls_event
+
+    def record_event(worker, event):
+        resources.extend([event.key[1]] if isinstance(event, hls_messages.Fetch) else [])
+        handle_event(worker, event)
+
+    edge.node.pool.handle_hls_event = record_event
+    return resources
+
+
+async def play_next_part(edge, hint: str, queries=("",), requests_hint=False) -> tuple[str, bytes]:
+    """Block for the part `hint` with each query, and publish it. Return the next hint and the part."""
+    names = [format_reload_name(hint, query) for query in queries] + [hint] * requests_hint
+    requests = [asyncio.create_task(edge.fetch(name)) for name in names]
+    assert not (await asyncio.wait(requests, timeout=0.15))[0]
+    edge.publish_frames(PART_FRAME_COUNT)
+    answers = await asyncio.gather(*requests)
+    assert {status for status, _ in answers} == {200}
+    (next_hint,) = {parse_playlist(text.decode()).preload_hint.uri for _, text in answers[: len(queries)]}
+    return next_hint, (answers[-1] if requests_hint else await edge.fetch(hint))[1]
+
+
+@pytest.mark.parametrize("worker_count", [0, 1])
+@pytest.mark.parametrize("requests_hint", [False, True])
+async def test_low_latency_players_cause_no_fetch_for_each_part(payloads, monkeypatch, worker_count, requests_hint):
+    monkeypatch.setattr(pool, "MAX_LOCAL_LOAD", 0)
+    monkeypatch.setattr(streams, "_SUBSCRIPTION_TIMEOUT_S", 60)
+    monkeypatch.setattr(hls_cache, "_CACHE_DURATION_S", 60)
+    async with serve_edge(payloads, worker_count) as edge:
+        hint, resources, queries = await edge.fetch_hint(), record_fetches(edge), ("", "other_edge=1&")
+        for number in range(31, 43):  # They cross the end of a segment.
+            hint, part = await play_next_part(edge, hint, queries, requests_hint)
+            assert part == b"".join(payloads[number * PART_FRAME_COUNT : (number + 1) * PART_FRAME_COUNT])
+        assert len(resources) <= 2 * (len(queries) + requests_hint)
+
+
+async def test_subscription_ends_after_its_parts_and_has_a_bounded_number_of_playlists(payloads, monkeypatch):
+    monkeypatch.setattr(part_subscriptions, "SUBSCRIBED_PART_COUNT", 3)
+    monkeypatch.setattr(part_subscriptions, "MAX_PLAYLIST_COUNT", 2)
+    monkeypatch.setattr(streams, "_SUBSCRIPTION_TIMEOUT_S", 60)
+    async with serve_edge(payloads) as edge:
+        hint, queries = await edge.fetch_hint(), [f"other_edge={index}&" for index in range(3)]
+        for _ in range(6):
+            hint, _ = await play_next_part(edge, hint, queries)
+        commands, queue = [], edge.node.pool.local_worker.queue
+        hint, _ = await play_next_part(edge, hint, queries)
+        monkeypatch.setattr(queue, "add_command", partial(record_command, commands, queue.add_command))
+        edge.publish_frames(8 * PART_FRAME_COUNT)
+
+        async def has_all_parts() -> bool:
+            return (await edge.fetch_hint()).endswith(".6.ts")
+
+        await wait_until(has_all_parts)
+        keys = [command.key for command in commands if isinstance(command, hls_messages.Resource)]
+        assert sum(key[1] != "media.m3u8" for key in keys) <= 2 * 3
+
+
+def record_command(commands, add_command, command) -> None:
+    commands.append(command)
+    add_command(command)
+
+
+async def test_request_that_joins_a_subscription_has_the_timeout_of_a_blocking_reload(payloads):
+    async with serve_edge(payloads) as edge:
+        start_time_s = time.monotonic()
+        hint, _ = await play_next_part(edge, await edge.fetch_hint())
+        answers = await asyncio.wait_for(asyncio.gather(edge.fetch(format_reload_name(hint)), edge.fetch(hint)), 20)
+        assert [status for status, _ in answers] == [503, 503] and time.monotonic() - start_time_s >= 6
+        assert (await play_next_part(edge, hint))[1]
+
+
+async def test_request_like_the_previous_one_is_parsed_anew_if_its_resource_has_other_characters(payloads):
+    async with serve_edge(payloads) as edge:
+        start = f"GET {URL(edge.url).raw_path.removesuffix('media.m3u8')}".encode()
+        reader, writer = await asyncio.open_connection("127.0.0.1", edge.node.port)
+        segment_name = (await fetch_segment_name(edge)).encode()
+        pipelined_name = b"media.m3u8 HTTP/1.1\r\n\r\n" + start + b"1.ts"
+        with contextlib.closing(writer):
+            for name, expected_statuses in [
+                (b"media.m3u8", [200]),
+                (segment_name + b"?player=1", [200]),
+                (segment_name, [200]),
+                (pipelined_name, [200, 404]),
+                (b"media.m3u8", [200]),
+            ]:
+                writer.write(start + name + b" HTTP/1.1\r\n\r\n")
+                for expected_status in expected_statuses:
+                    head = await reader.readuntil(b"\r\n\r\n")
+                    await reader.readexactly(int(head.partition(b"Content-Length: ")[2].split()[0]))
+                    assert int(head[9:12]) == expected_status, name
 
 
 async def test_headers_permit_other_origins_and_no_shared_cache(payloads):

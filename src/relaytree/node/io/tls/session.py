@@ -11,10 +11,18 @@ from cryptography.exceptions import UnsupportedAlgorithm
 from cryptography.hazmat.primitives import serialization
 from OpenSSL import SSL
 
-from relaytree.node.io.record_kernels import CIPHER_SUITES, HEADER, MAX_PLAINTEXT_BYTES, KeyState, TrafficKey
+from relaytree.node.io.record_kernels import (
+    CIPHER_SUITES,
+    HEADER,
+    MAX_PLAINTEXT_BYTES,
+    RECORD_OVERHEAD_BYTES,
+    KeyState,
+    TrafficKey,
+)
 
 CERTIFICATE_ERRORS = (ValueError, TypeError, UnsupportedAlgorithm, x509.InvalidVersion, SSL.Error, OSError)
 _READ_SIZE_BYTES = 1 << 16
+_DATA_RECORD_PREFIX = b"\x17\x03\x03"
 _SECRET_LABELS = {False: b"CLIENT_TRAFFIC_SECRET_0", True: b"SERVER_TRAFFIC_SECRET_0"}  # By whether the server sends.
 
 
@@ -63,6 +71,8 @@ class TlsSession:
         try:
             while self.is_established:
                 plaintext += self._connection.recv(MAX_PLAINTEXT_BYTES)
+                if self.sending_key is not None and _is_single_record(data, len(plaintext)):
+                    break  # OpenSSL has neither input nor output left.
         except SSL.WantReadError:
             output += self._take_output()
         except SSL.Error as error:
@@ -149,6 +159,12 @@ def create_context(pem: bytes) -> SSL.Context:
     context.set_mode(SSL.MODE_RELEASE_BUFFERS)
     context.set_keylog_callback(_store_traffic_secret)
     return context
+
+
+def _is_single_record(data: bytes, plaintext_size: int) -> bool:
+    """Return whether `data` is one record of TLS 1.3 with `plaintext_size` bytes, and without padding."""
+    size = plaintext_size + RECORD_OVERHEAD_BYTES
+    return len(data) == size and HEADER.unpack_from(data) == (_DATA_RECORD_PREFIX, size - HEADER.size)
 
 
 def _answer_key_update(key: TrafficKey, connection: SSL.Connection, event: int, result: int) -> None:

@@ -1,9 +1,8 @@
 """One channel's HLS resources at an edge, from the output of its feed (sans-I/O)."""
 
-import contextlib
 import itertools
 import re
-from collections.abc import Callable, Iterator
+from collections.abc import Callable
 from typing import NamedTuple
 from urllib.parse import parse_qsl
 
@@ -17,7 +16,7 @@ from relaytree.node.core.wire import FRAME_ROUTING_HEADER
 from relaytree.node.interface import RECORD_OFFSET, Buffer, HistoryOutline
 from relaytree.node.output.hls import resumption
 from relaytree.node.output.hls.fmp4 import Fmp4Converter
-from relaytree.node.output.hls.playlists import PlaylistFormat, lists_later_media, render_media_playlist
+from relaytree.node.output.hls.playlists import PlaylistCache, PlaylistFormat, lists_later_media, render_media_playlist
 from relaytree.node.output.hls.window import MAX_WINDOW_BYTES, SegmentWindow, can_start_window
 from relaytree.node.stamps import MIN_SEGMENT_COUNT, PAYLOAD_OFFSET, Rendition, split_frame
 from relaytree.node.workers.hls_messages import NO_POSITION, PlayerPosition
@@ -126,13 +125,13 @@ class Packager:
         self._former_windows: list[SegmentWindow] = []  # Oldest first.
         self._last_frame: Buffer | None = None
         self._is_resuming = False  # The next frame may be a later keyframe, without a gap marker before it.
-        self._playlists: dict[PlaylistFormat, bytes] = {}  # Of `_window`.
+        self._playlists = PlaylistCache(list_other_renditions)  # Of `_window`.
         self._fmp4_converter = Fmp4Converter()
         self._has_logged_exception = False
 
     @property
     def target_duration_s(self) -> int | None:
-        return next((window.target_duration_s for window in self._list_windows()), None)
+        return windows[0].target_duration_s if (windows := self._list_windows()) else None
 
     @property
     def is_startable(self) -> bool:
@@ -148,8 +147,16 @@ class Packager:
         is_outlined = window is not None and window.has_parts and window.count_live_segments() >= MIN_SEGMENT_COUNT
         return self.is_startable or (is_outlined and not self.is_history_late)
 
+    def find_open_position(self) -> tuple[int, int] | None:
+        """Return that of the open part, if a blocking reload for it waits for nothing else."""
+        window = self._window
+        if window is None or window.is_closed or not window.has_parts or self._early_frames is not None:
+            return None
+        position = window.position
+        return position if position[0] > window.first_listed_index and not (self.failure or self.fault) else None
+
     def is_former_segment(self, segment_index: int) -> bool:
-        return any(window.get_segment(segment_index) for window in self._former_windows)
+        return bool(self._former_windows) and any(window.get_segment(segment_index) for window in self._former_windows)
 
     def has_other_format(self) -> bool:
         """Return whether the latest frame shows that the publisher sends no MPEG-TS."""
@@ -180,16 +187,19 @@ class Packager:
         if complete._window is None:
             return
         self._is_history_timely |= not self.is_history_late
-        with self._discard_windows_on_exception():
+        try:
             complete._window.close()
             for window in self._list_windows():
                 window.complete_segments(complete._window)
+        except Exception as error:
+            self._discard_windows(error)
+        self._playlists.clear()
         self._handle_change()
 
     def abandon_history(self) -> None:
         for window in self._list_windows():
             window.discard_pending_segments()
-        self._playlists = {}
+        self._playlists.clear()
         self._handle_change()
 
     def write_frame(self, frame: Buffer) -> None:
@@ -222,11 +232,13 @@ class Packager:
             return
         if window.is_closed and not (window.segments[-1].is_end_recent and silence_s >= _RECONNECTION_TIMEOUT_S):
             return
-        with self._discard_windows_on_exception():
+        try:
             was_open = not window.is_closed
             window.close(silence_s)
             window.segments[-1].is_end_recent = was_open and window.segments[-1].is_last
-        self._playlists = {}
+        except Exception as error:
+            self._discard_windows(error)
+        self._playlists.clear()
         self._handle_change()
 
     def write_lateness(self, lateness: LatePayload) -> None:
@@ -244,25 +256,22 @@ class Packager:
         if self._early_frames is not None:
             return None
         try:
-            return self._find_resource(request)
+            if isinstance(request, PlaylistRequest):
+                return self._find_playlist(request)
+            if isinstance(request, MediaRequest):
+                return self._find_media(self._list_windows(), *request)
+            initialization = self._fmp4_converter.find_initialization(self._list_windows(), request.name)
+            return None if initialization is None else Content([initialization])
         except (HttpError, InputError):
             raise
         except Exception as error:
             refusal = self._record_exception(error)
             raise HttpError(503, refusal.reason, refusal.message) from None
 
-    def _find_resource(self, request: Request) -> Content | None:
-        if isinstance(request, PlaylistRequest):
-            return self._find_playlist(request)
-        windows = self._list_windows()
-        if isinstance(request, MediaRequest):
-            return self._find_media(windows, *request)
-        initialization = self._fmp4_converter.find_initialization(windows, request.name)
-        return None if initialization is None else Content([initialization])
-
     def _list_windows(self) -> list[SegmentWindow]:
         """Newest first."""
-        return [window for window in (self._window, *reversed(self._former_windows)) if window is not None]
+        windows = self._former_windows[::-1]
+        return windows if self._window is None else [self._window, *windows]
 
     def _select_former_window(self, request: PlaylistRequest) -> SegmentWindow | None:
         """Return None if the playlist shows the present window."""
@@ -294,9 +303,8 @@ class Packager:
             return None
         if position is not None and request.is_resumption:
             playlist = render_media_playlist(window, self._list_other_renditions(), request.format, position)
-        elif not (playlist := self._playlists.get(request.format, b"")):
-            playlist = render_media_playlist(window, self._list_other_renditions(), request.format)
-            self._playlists[request.format] = playlist
+        else:
+            playlist = self._playlists.get_playlist(window, request.format)
         return Content([playlist], last_position=window.last_position if window.has_parts else None)
 
     def _find_media(
@@ -309,8 +317,11 @@ class Packager:
             if segment.is_pending or (segment_index == open_index and part_index in (open_part_index, WHOLE_SEGMENT)):
                 return None
             chunks, duration_us = [], 0
-            for index, part in enumerate(segment.parts):
-                if part.data and part_index in (index, WHOLE_SEGMENT):
+            parts = segment.parts
+            for index in (
+                range(len(parts)) if part_index == WHOLE_SEGMENT else (part_index,) * (part_index < len(parts))
+            ):
+                if (part := parts[index]).data:
                     chunk = (
                         self._fmp4_converter.find_fragment(windows, window, segment, index) if is_fmp4 else part.data
                     )
@@ -330,9 +341,11 @@ class Packager:
             self._window.add_payload(frame, frame[PAYLOAD_OFFSET:])
 
     def _add_stamped_frame(self, frame: Buffer) -> None:
-        had_window, self._playlists = self._window is not None, {}
-        with self._discard_windows_on_exception():
+        had_window = self._window is not None
+        try:
             self._extend_windows(frame)
+        except Exception as error:
+            self._discard_windows(error)
         if had_window and self._window is None and self._early_frames is None and self.fault is None:
             # The edge has missed the start of this segment, and perhaps its discontinuity.
             self._early_frames, self._is_history_timely = [frame], False
@@ -342,13 +355,16 @@ class Packager:
     def _extend_windows(self, frame: Buffer) -> None:
         window, (payload, stamp) = self._window, split_frame(frame)
         assert stamp is not None
+        self._playlists.clear(keeps_prefixes=window is not None and stamp.segment_index == window.segments[-1].index)
         is_stale = (
             window is not None and window.is_closed and window.measure_silence_s(frame) > STALE_PLAYLIST_DURATION_S
         )
         if window is not None and window.can_continue(stamp) and not is_stale:
             window.add_stamped_frame(frame, payload, stamp)
-            self.fault = None if window.count_complete_segments() else self.fault
+            if self.fault is not None and window.count_complete_segments():
+                self.fault = None
         else:
+            self._playlists.clear()
             if window is not None:
                 window.close(window.measure_silence_s(frame))
                 self._former_windows += [window] * bool(window.segments[0].parts)
@@ -366,12 +382,9 @@ class Packager:
         if size_bytes > MAX_WINDOW_BYTES:
             del self._former_windows[:1]
 
-    @contextlib.contextmanager
-    def _discard_windows_on_exception(self) -> Iterator[None]:
-        try:
-            yield
-        except Exception as error:
-            self.fault, self._window, self._former_windows = self._record_exception(error), None, []
+    def _discard_windows(self, error: Exception) -> None:
+        self.fault, self._window, self._former_windows = self._record_exception(error), None, []
+        self._playlists.clear()
 
     def _record_exception(self, error: Exception) -> Refusal:
         if not self._has_logged_exception:

@@ -1,7 +1,8 @@
 """The text of playlists (RFC 8216, and its second edition for low latency). No media playlist depends on a session."""
 
 import functools
-from collections.abc import Sequence
+import math
+from collections.abc import Callable, Sequence
 from datetime import UTC, datetime, timedelta
 from typing import NamedTuple
 from urllib.parse import quote
@@ -113,14 +114,26 @@ def lists_later_media(window: SegmentWindow, segment_index: int, playlist_format
     return any(segment.index > segment_index and not _is_gap(window, segment, playlist_format) for segment in segments)
 
 
-def render_media_playlist(
-    window: SegmentWindow,
-    other_renditions: Sequence[str],
-    playlist_format: PlaylistFormat,
-    first_position: tuple[int, int] = (0, 0),
-) -> bytes:
-    """`other_renditions` has the names of the other channels of the program. Parts before `first_position` are gaps."""
-    segments, (open_index, part_index) = window.list_segments(), window.position
+class _Prefix(NamedTuple):
+    """The text before the open segment."""
+
+    text: str
+    map_name: str  # Of its last EXT-X-MAP.
+    has_parts: bool  # Of the window, like the next field.
+    target_duration_s: int
+    max_open_duration_us: float  # Once the open segment is longer, the text lists too many parts.
+
+
+def _format_segment_start(segment: Segment, playlist_format: PlaylistFormat, map_name: str) -> tuple[str, str]:
+    """Return the tags before the parts of `segment`, and the name in the latest EXT-X-MAP."""
+    text = "#EXT-X-DISCONTINUITY\n" * (segment.is_discontinuity or (playlist_format.is_local and segment.follows_loss))
+    if playlist_format.is_fmp4 and map_name != (map_name := get_initialization_name(segment)):
+        text += f'#EXT-X-MAP:URI="{map_name}"\n'
+    return f"{text}#EXT-X-PROGRAM-DATE-TIME:{_format_date(segment.time_us)}\n", map_name
+
+
+def _render_prefix(window: SegmentWindow, playlist_format: PlaylistFormat, first_position: tuple[int, int]) -> _Prefix:
+    segments, open_index = window.list_segments(), window.position[0]
     if not window.count_complete_segments():
         segments.insert(0, _create_placeholder(segments[0], window.part_target_us))
     is_local, extension, map_name = playlist_format.is_local, "m4s" if playlist_format.is_fmp4 else "ts", ""
@@ -133,30 +146,91 @@ def render_media_playlist(
         f"#EXT-X-MEDIA-SEQUENCE:{first_segment.index}\n",
         f"#EXT-X-DISCONTINUITY-SEQUENCE:{discontinuity_index}\n",
     ]
-    remaining_us = sum(segment.duration_us for segment in segments)
+    # A segment has its parts while this is not negative.
+    margin_us = 10**6 * _PART_LISTING_TARGET_COUNT * window.target_duration_s
+    margin_us, min_margin_us = margin_us - sum(segment.duration_us for segment in segments), math.inf
     for segment in segments:
-        if segment.index == open_index and not (has_parts and segment.parts):
+        if segment.index == open_index:
             break
         if is_local and segment.is_end_recent and _is_short(window, segment):  # It may still become a gap.
             break
-        lines.append("#EXT-X-DISCONTINUITY\n" * (segment.is_discontinuity or (is_local and segment.follows_loss)))
-        if playlist_format.is_fmp4 and map_name != (map_name := get_initialization_name(segment)):
-            lines.append(f'#EXT-X-MAP:URI="{map_name}"\n')
-        lines.append(f"#EXT-X-PROGRAM-DATE-TIME:{_format_date(segment.time_us)}\n")
-        if has_parts and remaining_us <= 10**6 * _PART_LISTING_TARGET_COUNT * window.target_duration_s:
+        text, map_name = _format_segment_start(segment, playlist_format, map_name)
+        lines.append(text)
+        if has_parts and margin_us >= 0:
             lines += _format_parts(segment, window.part_target_us, extension, first_position)
-        remaining_us -= segment.duration_us
-        if segment.index < open_index:
-            lines.append("#EXT-X-GAP\n" * _is_gap(window, segment, playlist_format))
-            duration_s = _get_listed_duration_s(window, segment, playlist_format)
-            lines.append(f"#EXTINF:{duration_s:.5f},\n{segment.index}.{extension}\n")
-    if has_parts:  # Also in a closed window: a reload that blocks for this part gets the first of the next window.
-        lines.append(f'#EXT-X-PRELOAD-HINT:TYPE=PART,URI="{open_index}.{part_index}.{extension}"\n')
-    if has_parts and not window.is_closed:
+            min_margin_us = min(min_margin_us, margin_us)
+        margin_us += segment.duration_us
+        lines.append("#EXT-X-GAP\n" * _is_gap(window, segment, playlist_format))
+        duration_s = _get_listed_duration_s(window, segment, playlist_format)
+        lines.append(f"#EXTINF:{duration_s:.5f},\n{segment.index}.{extension}\n")
+    max_open_duration_us = segments[-1].duration_us + min_margin_us
+    return _Prefix("".join(lines), map_name, window.has_parts, window.target_duration_s, max_open_duration_us)
+
+
+def _complete_playlist(
+    prefix: _Prefix,
+    window: SegmentWindow,
+    other_renditions: Sequence[str],
+    playlist_format: PlaylistFormat,
+    first_position: tuple[int, int],
+) -> bytes:
+    if playlist_format.is_local or not window.has_parts:
+        return prefix.text.encode()
+    lines, segment, (open_index, part_index) = [prefix.text], window.segments[-1], window.position
+    extension = "m4s" if playlist_format.is_fmp4 else "ts"
+    if part_index:
+        lines.append(_format_segment_start(segment, playlist_format, prefix.map_name)[0])
+        if segment.duration_us <= 10**6 * _PART_LISTING_TARGET_COUNT * window.target_duration_s:
+            lines += _format_parts(segment, window.part_target_us, extension, first_position)
+    # Also in a closed window: a reload that blocks for this part gets the first of the next window.
+    lines.append(f'#EXT-X-PRELOAD-HINT:TYPE=PART,URI="{open_index}.{part_index}.{extension}"\n')
+    if other_renditions and not window.is_closed:
         position = "LAST-MSN={},LAST-PART={}".format(*window.last_position)
         for name in other_renditions:  # They are aligned, and a request for one that is behind waits.
             lines.append(f'#EXT-X-RENDITION-REPORT:URI="../{quote_name(name)}/{playlist_format.name}",{position}\n')
     return "".join(lines).encode()
+
+
+def render_media_playlist(
+    window: SegmentWindow,
+    other_renditions: Sequence[str],
+    playlist_format: PlaylistFormat,
+    first_position: tuple[int, int] = (0, 0),
+) -> bytes:
+    """`other_renditions` has the names of the other channels of the program. Parts before `first_position` are gaps."""
+    prefix = _render_prefix(window, playlist_format, first_position)
+    return _complete_playlist(prefix, window, other_renditions, playlist_format, first_position)
+
+
+class PlaylistCache:
+    """The results of `render_media_playlist` for one window. Call `clear` at each change of that window."""
+
+    def __init__(self, list_other_renditions: Callable[[], list[str]]) -> None:
+        self._list_other_renditions = list_other_renditions
+        self._playlists: dict[PlaylistFormat, bytes] = {}
+        self._prefixes: dict[PlaylistFormat, _Prefix] = {}
+
+    def clear(self, keeps_prefixes: bool = False) -> None:
+        """`keeps_prefixes` requires that of all segments only the open one changes, and that it stays open."""
+        self._playlists.clear()
+        if not keeps_prefixes:
+            self._prefixes.clear()
+
+    def get_playlist(self, window: SegmentWindow, playlist_format: PlaylistFormat) -> bytes:
+        if (playlist := self._playlists.get(playlist_format)) is not None:
+            return playlist
+        prefix = self._prefixes.get(playlist_format)
+        if (
+            prefix is None
+            or (prefix.has_parts, prefix.target_duration_s) != (window.has_parts, window.target_duration_s)
+            or window.segments[-1].duration_us > prefix.max_open_duration_us
+        ):
+            prefix = _render_prefix(window, playlist_format, (0, 0))
+            if window.count_complete_segments():  # A placeholder depends on the open segment.
+                self._prefixes[playlist_format] = prefix
+        playlist = _complete_playlist(prefix, window, self._list_other_renditions(), playlist_format, (0, 0))
+        self._playlists[playlist_format] = playlist
+        return playlist
 
 
 def render_multivariant_playlist(

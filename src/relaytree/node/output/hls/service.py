@@ -18,11 +18,12 @@ from relaytree.node.interface import DataPlane
 from relaytree.node.output.hls import playlists, resumption
 from relaytree.node.output.hls.budgets import HlsBudgets
 from relaytree.node.output.hls.channel_list import ChannelList
-from relaytree.node.output.hls.packager import Content, MediaRequest, PlaylistRequest, Request, parse_request
+from relaytree.node.output.hls.packager import parse_request
+from relaytree.node.output.hls.resource_sender import PLAYLIST_HEADERS, ResourceSender
 from relaytree.node.output.hls.session_tokens import SessionClaims, SessionSigner, create_claims
 from relaytree.node.output.hls.sessions import CHECK_INTERVAL_S, MAX_FETCH_SPEED, Hold, Session, SessionTable
 from relaytree.node.output.hls.streams import HlsStream
-from relaytree.node.output.stream_protocol import StreamProtocol, StreamRequest, format_response_head
+from relaytree.node.output.stream_protocol import StreamProtocol, StreamRequest
 from relaytree.node.output.subscriptions import SubscriptionService
 from relaytree.node.requests import get_unready_reason, resolve_channel
 from relaytree.node.stamps import MAX_SEGMENT_EXCESS_S, Rendition
@@ -35,16 +36,10 @@ from relaytree.runtime.http import HttpError, HttpServer
 from relaytree.runtime.tasks import start_task
 
 _CHECK_INTERVAL_S = RETRY_GRACE_S / 2
-_PLAYLIST_HEADERS = {"Content-Type": playlists.CONTENT_TYPE, "Cache-Control": "no-store"}
-# A shared cache would serve a session's URIs to viewers that no edge has admitted.
-_MPEGTS_HEADERS = {"Content-Type": "video/mp2t", "Cache-Control": "private, max-age=60"}
-_FMP4_HEADERS = _MPEGTS_HEADERS | {"Content-Type": "video/mp4"}
 _CONTAINERS = ("mpegts", "fmp4")
 # ffmpeg and Chromium's player send this header. They never fail over, and would take a second edge for a rendition.
 _OPEN_RANGE = "bytes=0-"
 _CHANGE_LEASE_DURATION_S = 0.25  # While a playlist depends on the position of its player.
-_MAX_INLINE_BYTES = 8 << 10  # A larger chunk reaches a worker process through shared memory.
-_MAX_STORED_BYTES = 4 << 20
 _TRANSFERS_PER_S, _TRANSFER_BURST_COUNT = 500, 10_000  # Each opens a connection to another edge.
 
 
@@ -56,7 +51,7 @@ class HlsService:
         self._signer, self._table = SessionSigner(peers.link_secret), SessionTable(data_plane.plan, peers)
         self.sessions = self._table.sessions
         self.get_channel_list = ChannelList(data_plane).get_response
-        self._budgets = HlsBudgets(server)
+        self._budgets, self._sender = HlsBudgets(server), ResourceSender(data_plane.plan, server)
         self._streams: dict[int, HlsStream] = {}
         self._programs: dict[str, list[int]] | None = None  # The channels of each.
         self._timer: asyncio.TimerHandle | None = None
@@ -133,7 +128,7 @@ class HlsService:
             if not request.is_head and channel in session.holds:
                 session.lease_time_s = session.holds[channel].lease_time_s = time.monotonic()
                 self.sessions[claims.session_id] = session
-            protocol.answer_request(request.is_persistent, 200, dict(_PLAYLIST_HEADERS), body, request.is_head)
+            protocol.answer_request(request.is_persistent, 200, dict(PLAYLIST_HEADERS), body, request.is_head)
             return None
         finally:
             if claims.session_id not in self.sessions and channel in session.holds:
@@ -183,9 +178,9 @@ class HlsService:
             if channel not in self._streams:
                 raise HttpError(503, "unreachable", f"{self._data_plane.plan.name} has released the channel")
         except (HttpError, InputError) as error:
-            self._send_resource(worker, key, None, error)
+            self._sender.send_resource(worker, key, None, "", error)
         else:
-            self._streams[channel].add_request(request, partial(self._send_resource, worker, key, request))
+            self._streams[channel].fetch_resource(worker, key, request)
 
     def _request_lease(
         self, worker: WorkerHandle, event: hls_messages.RequestLease, claims: SessionClaims, scope: str
@@ -206,7 +201,7 @@ class HlsService:
         if (refusal := get_unready_reason(self._data_plane)) is not None:
             raise HttpError(503, refusal.reason, refusal.message)
         program = plan.directory.channels[plan.channel_indexes[name]].program if name in plan.channel_indexes else None
-        for scope in filter(None, (program, name)):
+        for scope in (program, name) if program else (name,):
             if (claims := self._signer.verify_token(token, scope)) is not None:
                 self._check_revocation(claims)
                 return claims, scope
@@ -253,7 +248,7 @@ class HlsService:
 
     async def _refuse_lease(self, worker: WorkerHandle, event: hls_messages.RequestLease, error: HttpError) -> None:
         error, is_persistent = await self._budgets.pace_refusal(error, event.client_count)
-        head, body = self._encode_error(error, is_persistent)
+        head, body = self._sender.encode_error(error, is_persistent)
         worker.queue.add_command(hls_messages.LeaseRefusal(worker.pid, event.key, head, body, is_persistent))
 
     def _switch_rendition(self, session: Session, channel: int, worker_load: WorkerLoad) -> None:
@@ -275,7 +270,8 @@ class HlsService:
         release_capacity = self._subscriptions.hold_capacity(channel, hold, worker_load, session.is_steered)
         if (stream := self._streams.get(channel)) is None:
             feed, list_others = self._subscriptions.get_feed(channel), partial(self._list_other_renditions, channel)
-            stream = self._streams[channel] = HlsStream(self._data_plane, channel, feed, list_others)
+            stream = HlsStream(self._data_plane, channel, feed, list_others, self._sender.send_resource)
+            self._streams[channel] = stream
         hold.release, session.holds[channel] = partial(self._release_hold, channel, stream, release_capacity), hold
         hold.stream = stream
         stream.add_sessions(1)
@@ -286,40 +282,6 @@ class HlsService:
         stream.add_sessions(-1)
         if not stream.session_count and self._streams.get(channel) is stream:
             del self._streams[channel]
-
-    def _send_resource(
-        self, worker: WorkerHandle, key: hls_messages.ResourceKey, request: Request | None, content: Content | Exception
-    ) -> None:
-        if isinstance(content, Exception):
-            head, body = self._encode_error(content)
-            worker.queue.add_command(hls_messages.Resource(worker.pid, key, head, [body]))
-            return
-        chunks, nodes = content.chunks, self._data_plane.plan.directory.nodes
-        if isinstance(request, PlaylistRequest):
-            headers, edge = _PLAYLIST_HEADERS, request.other_edge
-            if content.last_position and edge is not None and edge < len(nodes) and (url := nodes[edge].http_url):
-                chunks = [*chunks, resumption.format_report(url, *content.last_position)]
-        else:
-            headers = _MPEGTS_HEADERS if isinstance(request, MediaRequest) and not request.is_fmp4 else _FMP4_HEADERS
-        head = format_response_head(200, headers | {"Content-Length": str(sum(map(len, chunks)))})
-        items: list[bytes | tuple[int, int]] = []
-        is_head = key[2]
-        for chunk in () if is_head else chunks:
-            if (store := worker.queue.store) is None or len(chunk) <= _MAX_INLINE_BYTES:
-                items.append(chunk)
-                continue
-            for offset in range(0, len(chunk), _MAX_STORED_BYTES):
-                view = memoryview(chunk)[offset : offset + _MAX_STORED_BYTES]
-                items.append((store.store_data(view), len(view)))
-        resource = hls_messages.Resource(worker.pid, key, head, items, not isinstance(request, PlaylistRequest))
-        if isinstance(request, MediaRequest) and not is_head:
-            resource.duration_s, resource.segment_index = content.duration_s, request.segment_index
-        worker.queue.add_command(resource)
-
-    def _encode_error(self, error: Exception, is_persistent: bool = True) -> tuple[bytes, bytes]:
-        status, headers, body = self._server.encode_error(error)
-        headers |= {"Cache-Control": "no-store", "Content-Length": str(len(body))}
-        return format_response_head(status, headers, is_persistent), body
 
     def _schedule_check(self) -> None:
         if self._timer is None and (self._streams or self.sessions):
@@ -347,7 +309,9 @@ class HlsService:
     def _list_other_renditions(self, channel: int) -> list[str]:
         channels = self._data_plane.plan.directory.channels
         program = channels[channel].program if channel < len(channels) else None
-        return [channels[other].name for other in self._get_programs().get(program or "", ()) if other != channel]
+        if program is None:
+            return []
+        return [channels[other].name for other in self._get_programs().get(program, ()) if other != channel]
 
     def _discard_programs(self) -> None:
         self._programs = None

@@ -1,9 +1,11 @@
 """One channel that has HLS sessions: its single viewer at the feed, and the requests that wait for its parts."""
 
 import asyncio
+import bisect
 import math
 import time
 from collections.abc import Callable
+from functools import partial
 from typing import NamedTuple
 
 from relaytree.model.errors import InputError
@@ -11,9 +13,12 @@ from relaytree.model.refusal import Refusal
 from relaytree.node.core.streams.feed import ChannelFeed
 from relaytree.node.core.streams.viewer import Viewer
 from relaytree.node.interface import DataPlane, HistoryOutline
-from relaytree.node.output.hls.packager import STALE_PLAYLIST_DURATION_S, Content, Packager, PlaylistRequest, Request
+from relaytree.node.output.hls.packager import STALE_PLAYLIST_DURATION_S, Packager, PlaylistRequest, Request
+from relaytree.node.output.hls.part_subscriptions import Answer, PartSubscriptions, SendResource
 from relaytree.node.output.subscriptions import PLAYER_KEYFRAME_TIMEOUT_S
 from relaytree.node.timing import ADMISSION_TIMEOUT_S, HISTORY_TIMEOUT_S
+from relaytree.node.workers.handle import WorkerHandle
+from relaytree.node.workers.hls_messages import ResourceKey
 from relaytree.runtime.http import HttpError
 
 _BLOCKING_TARGET_COUNT = 3  # A request waits for this many target durations (RFC 8216bis, 6.2.5.2).
@@ -21,9 +26,7 @@ _BLOCKING_TARGET_COUNT = 3  # A request waits for this many target durations (RF
 _NEWEST_SEGMENT_TIMEOUT_S = HISTORY_TIMEOUT_S / 4
 # An outline is small. A player that comes from another edge or rendition has little buffer to wait for it.
 _OUTLINE_TIMEOUT_S = _NEWEST_SEGMENT_TIMEOUT_S / 2
-
-# Takes the content, or the error.
-Answer = Callable[[Content | Exception], None]
+_SUBSCRIPTION_TIMEOUT_S = 1.0  # Without a change of the packager. It is below every timeout of a request.
 
 
 class _WaitingRequest(NamedTuple):
@@ -36,7 +39,12 @@ class HlsStream:
     """Call `check_deadlines` several times in `RETRY_GRACE_S`, so that a retry continues the feed's repair."""
 
     def __init__(
-        self, data_plane: DataPlane, channel: int, feed: ChannelFeed, list_other_renditions: Callable[[], list[str]]
+        self,
+        data_plane: DataPlane,
+        channel: int,
+        feed: ChannelFeed,
+        list_other_renditions: Callable[[], list[str]],
+        send_resource: SendResource,
     ) -> None:
         self.packager = Packager(self._answer_requests, list_other_renditions, self._request_history)
         self.packager.handle_keepalive = self._end_publication_if_absent
@@ -45,7 +53,9 @@ class HlsStream:
         self._name = data_plane.plan.directory.channels[channel].name
         self._history_time_s = self._history_deadline_s = math.inf  # Of its request, and of its last block.
         self._viewer: Viewer | None = None
-        self._waiting_requests: list[_WaitingRequest] = []
+        self._waiting_requests: list[_WaitingRequest] = []  # By deadline.
+        self._send_resource = send_resource
+        self._subscriptions = PartSubscriptions(self.packager, send_resource, self._add_request)
         self._changed = asyncio.Event()
         self._live_time_s = -math.inf  # When the stream last had a publisher and no failure.
         self._change_time_s = time.monotonic()  # Of the packager's latest change.
@@ -59,6 +69,7 @@ class HlsStream:
             self._feed.set_viewer_count(self._viewer, self.session_count)
         else:
             self._feed.remove_viewer(self._viewer)
+            self._subscriptions.cancel_subscriptions()
             self._fail_requests(math.inf, "has no session")
 
     async def wait_until_startable(self, uses_parts: bool) -> None:
@@ -77,11 +88,9 @@ class HlsStream:
             message = f"{self._name} has had too few keyframes with timestamps for a playlist in {timeout_s:g} s"
             raise HttpError(503, "no_keyframe", message) from None
 
-    def add_request(self, request: Request, answer: Answer) -> None:
-        if not self._try_request(request, answer):
-            target_duration_s = self.packager.target_duration_s
-            timeout_s = _BLOCKING_TARGET_COUNT * target_duration_s if target_duration_s else PLAYER_KEYFRAME_TIMEOUT_S
-            self._waiting_requests.append(_WaitingRequest(request, answer, time.monotonic() + timeout_s))
+    def fetch_resource(self, worker: WorkerHandle, key: ResourceKey, request: Request) -> None:
+        if self._feed.is_publisher_absent or not self._subscriptions.subscribe_worker(worker, key, request):
+            self._add_request(request, partial(self._send_resource, worker, key, request, ""), time.monotonic())
 
     def check_deadlines(self, now_s: float) -> None:
         if self.packager.failure is None and not self._feed.is_publisher_absent:
@@ -94,10 +103,19 @@ class HlsStream:
             self.packager.abandon_history()
         if not self.packager.is_open:
             self._open_stream()
+        if now_s >= self._change_time_s + _SUBSCRIPTION_TIMEOUT_S:
+            self._subscriptions.cancel_subscriptions()
         if self._waiting_requests and self._waiting_requests[0].deadline_s <= now_s:
             self._fail_requests(now_s, "has had no further part in time")
         if not self.packager.is_startable:
             self._changed.set()
+
+    def _add_request(self, request: Request, answer: Answer, request_time_s: float) -> None:
+        if not self._try_request(request, answer):
+            target_duration_s = self.packager.target_duration_s
+            timeout_s = _BLOCKING_TARGET_COUNT * target_duration_s if target_duration_s else PLAYER_KEYFRAME_TIMEOUT_S
+            waiting = _WaitingRequest(request, answer, request_time_s + timeout_s)
+            bisect.insort(self._waiting_requests, waiting, key=lambda each: each.deadline_s)
 
     def _open_stream(self) -> None:
         packager, self.packager.is_open = self.packager, True
@@ -125,8 +143,9 @@ class HlsStream:
     def _answer_requests(self) -> None:
         self._change_time_s = time.monotonic()
         self._changed.set()
-        requests = self._waiting_requests
-        self._waiting_requests = [waiting for waiting in requests if not self._try_request(*waiting[:2])]
+        if requests := self._waiting_requests:
+            self._waiting_requests = [waiting for waiting in requests if not self._try_request(*waiting[:2])]
+        self._subscriptions.send_closed_part(self._change_time_s)
 
     def _try_request(self, request: Request, answer: Answer) -> bool:
         try:

@@ -9,6 +9,8 @@ from collections import deque
 from dataclasses import dataclass, field
 from itertools import islice
 
+import msgspec
+
 from relaytree.model.records import KEYFRAME_FLAG, RECORD_HEADER
 from relaytree.node.ingest.mpegts_keyframes import MAX_KEYFRAME_INTERVAL_S
 from relaytree.node.ingest.mpegts_packets import PACKET_SIZE, read_pid
@@ -24,8 +26,7 @@ _MAX_RECONNECTION_TARGET_COUNT = 2
 _MIN_DURATION_US = 1000
 
 
-@dataclass(slots=True, frozen=True)
-class Part:
+class Part(msgspec.Struct, frozen=True, gc=False):
     duration_us: int
     data: bytes | None  # None for a gap.
 
@@ -224,11 +225,16 @@ class SegmentWindow:
         segment.add_part(duration_us, b"".join(self._chunks))
         self._chunks, self._first_frame, self._last_frame = None, b"", b""
         # Only the listed segments count, so that one freeze of the source changes nothing, and edges agree.
-        segments = self.list_segments()
-        part_count = sum(len(listed.parts) for listed in segments)
-        self.has_parts = sum(listed.duration_us for listed in segments) <= 2 * self.part_target_us * part_count
-        rare_picture_target_s = max(self.target_duration_s, round(segment.duration_us / 1e6))
-        self.target_duration_s = self._declared_target_s if self.has_parts else rare_picture_target_s
+        excess_us, max_part_duration_us = 0, 2 * self.part_target_us
+        for listed in reversed(self.segments):
+            if listed.index < self.first_listed_index:
+                break
+            excess_us += listed.duration_us - max_part_duration_us * len(listed.parts)
+        self.has_parts = excess_us <= 0
+        if self.has_parts:
+            self.target_duration_s = self._declared_target_s
+        else:
+            self.target_duration_s = max(self.target_duration_s, round(segment.duration_us / 1e6))
 
     def _add_missing_segments(self, stamp: Stamp, is_continuous: bool) -> None:
         """Fill the time until the segment of `stamp` with gaps, and add that segment if its first part is missing."""
