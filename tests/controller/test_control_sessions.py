@@ -9,9 +9,8 @@ import msgspec
 
 from relaytree.controller.report_table import ReportTable, compute_current_demand
 from relaytree.model.control_messages import REPORT_INTERVAL_S, Acknowledgement, ReportRequest, SequencedReport
-from relaytree.model.reports import NodeReport
+from relaytree.model.reports import NodeReport, pack_channel_values
 from relaytree.node.control import sessions as control_sessions
-from relaytree.node.control.report_merging import pack_viewer_counts
 from relaytree.node.control.sessions import SessionPool
 from relaytree.node.timing import MAX_SUSPICION_EXTENSION_S
 from relaytree.runtime.config import Endpoint
@@ -129,7 +128,7 @@ async def test_reports_for_a_frontend_that_is_behind_are_merged():
         network.resume_times_s[session.connection.site] = asyncio.get_running_loop().time() + 4 * REPORT_INTERVAL_S
         await wait_until(lambda: session.get_waiting_time_s(asyncio.get_running_loop().time()) > REPORT_INTERVAL_S)
         for sequence in range(100):
-            counts = pack_viewer_counts({sequence % 10: sequence})
+            counts = pack_channel_values({sequence % 10: sequence})
             report = SequencedReport(1, sequence, NodeReport(1, 1, 1, is_snapshot=not sequence), counts)
             network.pool.send_report(session, report, encode_message(report))
         (report,) = await wait_until(lambda: session.connection.reports)

@@ -66,3 +66,12 @@ def test_later_report_replaces_a_waiting_one():
     assert decode_reports(batch) == [NodeReport(node, 1, 7) for node in sorted(blocked_nodes)]
     assert set(batch.acknowledgements[:, 0].tolist()) == set(range(1000)) - blocked_nodes
     assert not queue.has_waiting_reports
+
+
+def test_fields_for_the_operator_take_none_of_the_workers_time():
+    queue = ReportQueue()
+    add_report(queue, 3, late_delays_ms=bytes(80), refused_requests=((1, "capacity"),))
+    add_report(queue, 4, is_origin=True, input_health=bytes(1000))
+    batch = queue.take_batch(0.0)
+    assert batch.acknowledgements.tolist() == [[3, 7, 0]]
+    assert decode_reports(batch) == [NodeReport(4, 1, 7)]

@@ -11,20 +11,20 @@ import pytest
 
 from relaytree.controller.admin.explanation import explain_pair
 from relaytree.controller.admin.health import HealthMonitor
-from relaytree.controller.admin.problems import ProblemTable
+from relaytree.controller.admin.problems import ProblemKind, ProblemTable
 from relaytree.controller.admin.timeline.store import Timeline
 from relaytree.controller.dashboard.view import SiteTraffic
 from relaytree.controller.planner.replica import PlannerReplica
 from relaytree.controller.report_table import DemandRows
 from relaytree.model.control_messages import FrontendState, SequencedReport
 from relaytree.model.plan import create_empty_plan
-from relaytree.model.reports import NodeReport
+from relaytree.model.reports import NodeReport, pack_channel_values
 from relaytree.model.scenario import DEMAND_DTYPE
 from relaytree.planning.engine import PlanningEngine
 from relaytree.planning.settings import PlannerSettings
 from relaytree.runtime.logs import EventLog
 from relaytree.testbed.bill_model.snapshot import compute_first_plan
-from tests.support.planning import ORIGIN, create_topology, create_trunk
+from tests.support.planning import ORIGIN, create_channel, create_topology, create_trunk
 from tests.support.waiting import wait_until
 
 EDGE = 1
@@ -94,7 +94,7 @@ def test_lost_origin_has_no_traffic(plan):
 
 
 def test_late_pair_impairs_the_state_with_its_first_report(plan):
-    report = NodeReport(EDGE, 1, 1, True, late_delays_ms={0: 560})
+    report = NodeReport(EDGE, 1, 1, True, late_delays_ms=pack_channel_values({0: 560}))
     health = create_monitor(plan, SequencedReport(1, 1, report, array("I", [0, 5]).tobytes())).evaluate_health()
     (problem,) = health.problems
     assert (health.state, problem.kind, problem.viewer_count) == ("impaired", "delay", 5)
@@ -102,5 +102,19 @@ def test_late_pair_impairs_the_state_with_its_first_report(plan):
 
 
 def test_report_with_the_channels_of_a_later_epoch_is_no_error(plan):
-    report = NodeReport(EDGE, 1, 2, True, late_delays_ms={999: 560}, refused_requests=((999, "no_publisher"),))
+    report = NodeReport(
+        EDGE, 1, 2, True, late_delays_ms=pack_channel_values({999: 560}), refused_requests=((999, "no_publisher"),)
+    )
     assert create_monitor(plan, SequencedReport(1, 1, report)).evaluate_health().state == "healthy"
+
+
+def test_late_channel_has_its_longest_delay_and_the_viewers_of_its_late_edges():
+    topology = create_topology([3], [create_trunk(0, 1)], map(create_channel, range(2)))
+    counts = pack_channel_values({0: 5, 1: 7})
+    reports = [
+        SequencedReport(1, 1, NodeReport(edge, 1, 1, True, late_delays_ms=pack_channel_values(delays_ms)), counts)
+        for edge, delays_ms in {1: {1: 500, 0: 900}, 2: {1: 700}, 3: {}}.items()
+    ]
+    health = create_monitor(create_empty_plan(topology), *reports).evaluate_health()
+    rows = {name: (row.viewer_count, row.detail) for name, row in health.get_rows(ProblemKind.DELAY).items()}
+    assert rows == {"channel-0": (5, "900 ms at node-1"), "channel-1": (14, "700 ms at node-1, node-2")}

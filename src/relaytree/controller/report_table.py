@@ -9,11 +9,10 @@ from numpy.typing import NDArray
 
 from relaytree.model.control_messages import ForwardedReport, SequencedReport
 from relaytree.model.plan import Plan, compute_pair_keys
-from relaytree.model.reports import NodeReport
+from relaytree.model.reports import PAIR_SIZE_BYTES, NodeReport
 from relaytree.model.scenario import find_last_rows
 from relaytree.model.topology import Topology
 
-_PAIR_SIZE_BYTES = 8
 # Superseded viewer counts are removed whenever a node's counts grow past a multiple of this size.
 _COMPACTION_INTERVAL_BYTES = 2048
 _MAX_INTEGER = (1 << 31) - 1
@@ -78,7 +77,7 @@ def collect_demand(reports: Collection[SequencedReport]) -> DemandRows:
     """Return the viewer counts of `reports` in order; a pair may occur more than once, and its last row counts."""
     pairs = np.frombuffer(b"".join(report.viewer_counts for report in reports), np.int32).reshape(-1, 2)
     nodes = np.array([report.state.node for report in reports], np.int32)
-    edges = np.repeat(nodes, [len(report.viewer_counts) // _PAIR_SIZE_BYTES for report in reports])
+    edges = np.repeat(nodes, [len(report.viewer_counts) // PAIR_SIZE_BYTES for report in reports])
     return DemandRows(pairs[:, 0].copy(), edges, pairs[:, 1].copy())
 
 
@@ -101,8 +100,8 @@ def find_report_error(report: SequencedReport, node: int, topology: Topology) ->
     state, counts = report.state, report.viewer_counts
     if state.node != node:
         return f"node={state.node}; expected {node}"
-    if state.viewer_counts or len(counts) % _PAIR_SIZE_BYTES:
-        return f"viewer counts must be packed as pairs of {_PAIR_SIZE_BYTES} bytes"
+    if state.viewer_counts or len(counts) % PAIR_SIZE_BYTES or len(state.late_delays_ms) % PAIR_SIZE_BYTES:
+        return f"viewer counts and late delays must be packed as pairs of {PAIR_SIZE_BYTES} bytes"
     if counts and topology.nodes[node].role != "edge":
         return "an origin has viewer counts"
     words, descriptors = memoryview(counts).cast("I"), state.descriptors
@@ -138,7 +137,7 @@ def find_report_error(report: SequencedReport, node: int, topology: Topology) ->
 
 def restrict_report(report: SequencedReport, node: int, topology: Topology) -> SequencedReport:
     """Return `report` of `node`, or if it has indexes of a lost epoch, its demand and publishers within `topology`."""
-    if find_report_error(report, node, topology) is None or len(report.viewer_counts) % _PAIR_SIZE_BYTES:
+    if find_report_error(report, node, topology) is None or len(report.viewer_counts) % PAIR_SIZE_BYTES:
         return report
     old, channel_count = report.state, len(topology.channels)
     state = NodeReport(

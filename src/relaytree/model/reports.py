@@ -1,11 +1,28 @@
 """What nodes tell the planner."""
 
+from array import array
+from collections.abc import Mapping
+from itertools import chain
 from typing import Annotated
 
 import msgspec
 
 from relaytree.model.rate_requests import RateRequest
 from relaytree.model.sizing import Descriptor
+
+PAIR_SIZE_BYTES, MAX_PACKED_VALUE = 8, (1 << 30) - 1  # Of `pack_channel_values`.
+
+
+def pack_channel_values(values: Mapping[int, int]) -> bytes:
+    """Return little-endian uint32 pairs (channel, value). A frontend forwards them without an object for each."""
+    pairs = ((channel, min(value, MAX_PACKED_VALUE)) for channel, value in values.items())
+    return array("I", chain(*pairs)).tobytes()
+
+
+def unpack_channel_values(data: bytes) -> dict[int, int]:
+    """The last pair of a channel counts."""
+    words = memoryview(data).cast("I")
+    return dict(zip(words[::2], words[1::2], strict=True))
 
 
 class ViewerShortage(msgspec.Struct, frozen=True):
@@ -35,8 +52,8 @@ class NodeReport(msgspec.Struct, omit_defaults=True, tag=True, gc=False):
     detour_parents: dict[int, int] = {}
     # Channels that have viewers but no working parent, for any reason. Every other watched channel is served.
     unserved_channels: tuple[int, ...] = ()
-    # By channel: the frame age of each pair that is late, or was since the previous report.
-    late_delays_ms: dict[int, int] = {}
+    # From `pack_channel_values`: the frame age of each pair that is late, or was since the previous report.
+    late_delays_ms: bytes = b""
     # By target: the rate of each outgoing link whose admitted load requires more than its limit_kbps. The node
     # promises that, until a later epoch raises a limit, no link exceeds the larger of its limit and this value.
     excess_kbps: dict[int, int] = {}

@@ -14,7 +14,7 @@ from prometheus_client.core import CounterMetricFamily, GaugeMetricFamily, Histo
 from relaytree import __version__
 from relaytree.model.delay_histogram import DELAY_BUCKET_BOUNDS_MS, DELAY_BUCKET_COUNT
 from relaytree.model.refusal import Refusal
-from relaytree.model.reports import NodeReport
+from relaytree.model.reports import NodeReport, pack_channel_values
 from relaytree.node.control.peers import PeerService
 from relaytree.node.final_answers import confirm_error
 from relaytree.node.ingest.listeners.service import InputListeners
@@ -100,7 +100,7 @@ class NodeApi:
         report.has_expired_certificate = self._server.has_expired_certificate()
         self._subscriptions.capacity.record_connection_refusals(self._server.get_error_count("connection_limit"))
         report.is_unreachable_by_viewers = self._subscriptions.arrivals.is_unreachable(time.monotonic())
-        report.late_delays_ms = self._subscriptions.collect_late_delays_ms()
+        report.late_delays_ms = pack_channel_values(self._subscriptions.collect_late_delays_ms())
         report.viewer_shortage = self._subscriptions.capacity.find_shortage()
         self._recent_failures.record_stalls(self._publishing.publications)
         self._recent_failures.complete_report(report)

@@ -10,7 +10,7 @@ from relaytree.model.node_plan import NO_NODE, Link
 from relaytree.model.plan import Plan, compute_pair_keys, compute_parents
 from relaytree.model.plan_delta import select_rows
 from relaytree.model.refusal import describe_refusal
-from relaytree.model.reports import NodeReport
+from relaytree.model.reports import NodeReport, unpack_channel_values
 from relaytree.planning.bill import LinkPricing
 
 
@@ -78,7 +78,7 @@ def explain_pair(
         origin=topology.nodes[plan.get_active_origin(channel)].name,
         has_publisher=has_publisher,
         no_video_reason=refusal.message if refusal else _find_interruption(plan, channel, edge, has_publisher, reports),
-        late_delay_ms=None if edge_report is None else edge_report.late_delays_ms.get(channel),
+        late_delay_ms=None if edge_report is None else unpack_channel_values(edge_report.late_delays_ms).get(channel),
     )
 
 

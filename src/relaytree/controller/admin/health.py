@@ -28,10 +28,10 @@ from relaytree.controller.admin.timeline.downstream import DownstreamSites
 from relaytree.controller.admin.timeline.entry import create_node_scope
 from relaytree.controller.lifecycle import supervise_tasks
 from relaytree.controller.planner.replica import PlannerReplica
-from relaytree.controller.report_table import compute_current_demand
+from relaytree.controller.report_table import DemandRows, compute_current_demand
 from relaytree.model.control_messages import REPORT_INTERVAL_S, SequencedReport
 from relaytree.model.delay_histogram import compute_percentile_ms
-from relaytree.model.plan import Plan, check_members, compute_pair_keys, find_refused_pairs
+from relaytree.model.plan import Plan, check_members, compute_pair_keys, find_refused_pairs, sort_distinct
 from relaytree.model.reports import NodeReport
 from relaytree.runtime.config import ClusterConfig
 
@@ -41,6 +41,8 @@ _DELAY_WINDOW_SAMPLE_COUNT = 7
 # Viewers leave a channel without video, and retry too briefly for most reports. It counts as watched for this long.
 _AUDIENCE_RETENTION_S = 300.0
 _MAX_DEMAND_CPU_FRACTION = 0.02
+# A sample holds the interpreter's lock, for which reports and epochs wait. Only an overload makes it this long.
+_MAX_SAMPLE_CPU_FRACTION = 0.2
 # A join or repair in progress appears in at most two samples, and a viewer that retries is absent from some.
 _UNSERVED_WINDOW_SAMPLE_COUNT, _MIN_UNSERVED_SAMPLE_COUNT = 5, 3
 # A change of the table waits this long for an epoch, and then causes one. That epoch must not delay a repair.
@@ -95,7 +97,8 @@ class HealthMonitor:
         self._refused_audiences: dict[int, int] = {}
         self._unserved = UnservedPairs()
         self._downstream_sites = DownstreamSites()
-        self.sampled_health: Health | None = None  # At most `SAMPLE_INTERVAL_S` old.
+        self.sampled_health: Health | None = None  # Of the latest sample.
+        self._sample_cpu_time_s = 0.0
         self._unserved_viewer_counts: dict[tuple[int, int], int] = {}  # Of the pairs that no other problem explains.
 
     async def run(self) -> None:
@@ -128,7 +131,7 @@ class HealthMonitor:
     async def _sample_health(self) -> None:
         """It uses threads, because thousands of findings would stall the event loop for an election timeout."""
         while True:
-            await asyncio.sleep(SAMPLE_INTERVAL_S)
+            await asyncio.sleep(max(SAMPLE_INTERVAL_S, self._sample_cpu_time_s / _MAX_SAMPLE_CPU_FRACTION))
             self.delays.add_sample(self._replica.delay_frame_counts)
             update_count, findings = self._update_count, list[Finding]()
             if (plan := self._replica.saved.plan) is not None:
@@ -139,9 +142,14 @@ class HealthMonitor:
             self.sampled_health = await asyncio.to_thread(self._problems.get_health)
 
     def _sample_reports(self, plan: Plan, reports: Reports) -> list[Finding]:
+        start_cpu_time_s = time.thread_time()
         self._unserved.add_sample({node: report.state for node, report in reports.items()})
         self._count_unserved_viewers(plan, reports)
-        return self._downstream_sites.extend_findings(plan, find_problems(self._collect_observations(plan, reports)))
+        findings = self._downstream_sites.extend_findings(
+            plan, find_problems(self._collect_observations(plan, reports))
+        )
+        self._sample_cpu_time_s = time.thread_time() - start_cpu_time_s
+        return findings
 
     def _handle_origin_report(self, previous: NodeReport, report: NodeReport) -> None:
         """A publisher that reconnects at once would be missing from the samples."""
@@ -202,15 +210,15 @@ class HealthMonitor:
         lost_demand = compute_current_demand([last_reports[node] for node in nodes & plan.lost_nodes])
         lost_counts = _sum_by_index(lost_demand.edges, lost_demand.viewer_counts)
         channels = {index for index, channel in enumerate(topology.channels) if not channel.is_removed}
+        late_channels, late_edges, _ = list_late_pairs(reports)
+        late_demand = _select_demand(last_reports, late_channels, late_edges)
         return Observations(
             plan=plan,
             reports=reports,
             audiences={channel: count for channel, (count, _) in self._audiences.items() if channel in channels},
             lost_edge_audiences=dict.fromkeys(nodes & plan.lost_nodes, 0) | lost_counts,
             refused_audiences=self._refused_audiences,
-            late_audiences=_count_viewers(
-                last_reports, [pair for pair in list_late_pairs(reports) if pair[0] in channels]
-            ),
+            late_audiences=_sum_by_index(late_demand.channels, late_demand.viewer_counts),
             unserved_audiences=self._unserved_viewer_counts,
         )
 
@@ -239,11 +247,15 @@ class HealthMonitor:
 
 def _count_viewers(reports: Reports, pairs: Sequence[Pair]) -> dict[Pair, int]:
     """Return the viewers of those of `pairs` that have any. Their edges must have reported."""
-    demand = compute_current_demand([reports[edge] for edge in {edge for _, edge in pairs}])
-    keys = compute_pair_keys(*np.array(pairs, np.int64).reshape(-1, 2).T)
-    is_selected = check_members(compute_pair_keys(demand.channels, demand.edges), keys)
-    rows = zip(*(column[is_selected].tolist() for column in demand), strict=True)
+    demand = _select_demand(reports, *np.array(pairs, np.uint32).reshape(-1, 2).T)
+    rows = zip(*(column.tolist() for column in demand), strict=True)
     return {(channel, edge): count for channel, edge, count in rows}
+
+
+def _select_demand(reports: Reports, channels: NDArray[np.uint32], edges: NDArray[np.uint32]) -> DemandRows:
+    demand = compute_current_demand([reports[edge] for edge in sort_distinct(edges).tolist()])
+    is_selected = check_members(compute_pair_keys(demand.edges, demand.channels), compute_pair_keys(edges, channels))
+    return DemandRows(*(column[is_selected] for column in demand))
 
 
 def _sum_by_index(indexes: NDArray[np.int32], counts: NDArray[np.int32]) -> dict[int, int]:

@@ -9,6 +9,7 @@ from dataclasses import dataclass
 from functools import cached_property
 
 import numpy as np
+from numpy.typing import NDArray
 
 from relaytree.controller.admin.drains import find_closed_channels
 from relaytree.controller.admin.input_table import iterate_inputs
@@ -17,7 +18,7 @@ from relaytree.controller.admin.problems import Finding, ProblemKind, State
 from relaytree.controller.admin.timeline.entry import Scope, create_node_scope, create_scope
 from relaytree.model.input_health import InputHealth
 from relaytree.model.plan import Plan
-from relaytree.model.reports import NodeReport
+from relaytree.model.reports import PAIR_SIZE_BYTES, NodeReport
 from relaytree.planning.tables.saved_state import decode_state
 from relaytree.planning.topology_transition import compute_target_topology, list_exceeded_resources
 
@@ -41,7 +42,7 @@ class Observations:
     audiences: Mapping[int, int]  # The viewers of each watched channel.
     lost_edge_audiences: Mapping[int, int]  # By lost edge of which the planner has a report.
     refused_audiences: Mapping[int, int]  # By channel: its viewers at the edges where the plan refuses it.
-    late_audiences: Mapping[Pair, int]
+    late_audiences: Mapping[int, int]  # By channel: its viewers at the edges where it is late.
     unserved_audiences: Mapping[Pair, int]  # Of the planned pairs that stay without a working parent.
 
     @cached_property
@@ -184,6 +185,10 @@ def _check_inputs(observations: Observations) -> Iterator[Finding]:
 
 def _check_pairs(observations: Observations) -> Iterator[Finding]:
     names, reports = observations.channel_names, observations.reports
+    node_names = [node.name for node in observations.plan.topology.nodes]
+
+    def describe_edges(edges: list[int]) -> str:
+        return f"at {format_name_list(map(node_names.__getitem__, edges))}"
 
     def group_edges(pairs: Iterable[Pair]) -> Iterator[tuple[int, list[int], str]]:
         edges_by_channel: dict[int, list[int]] = {}
@@ -191,7 +196,7 @@ def _check_pairs(observations: Observations) -> Iterator[Finding]:
             if channel in names and edge in reports:
                 edges_by_channel.setdefault(channel, []).append(edge)
         for channel, edges in edges_by_channel.items():
-            yield channel, edges, f"at {format_name_list(map(observations.get_node_name, edges))}"
+            yield channel, edges, describe_edges(edges)
 
     def create_finding(kind: ProblemKind, channel: int, edges: list[int], count: int | None, detail: str) -> Finding:
         return Finding(
@@ -206,11 +211,20 @@ def _check_pairs(observations: Observations) -> Iterator[Finding]:
     for channel, edges, location in group_edges(observations.unserved_audiences):
         viewer_count = sum(observations.unserved_audiences[channel, edge] for edge in edges)
         yield create_finding(ProblemKind.UNSERVED_PAIRS, channel, edges, viewer_count, location)
-    for channel, edges, location in group_edges(list_late_pairs(reports)):
-        viewer_count = sum(observations.late_audiences.get((channel, edge), 0) for edge in edges)
-        delay_ms = max(reports[edge].late_delays_ms[channel] for edge in edges)
-        yield create_finding(ProblemKind.DELAY, channel, edges, viewer_count or None, f"{delay_ms} ms {location}")
+    late_pairs = list_late_pairs(reports)
+    late_channels, late_edges, delays_ms = late_pairs.take(late_pairs[0].argsort(kind="stable"), axis=1)
+    channels, starts = np.unique(late_channels, return_index=True)
+    groups = (each.tolist() for each in np.split(late_edges, starts)[1:])
+    max_delays_ms = np.maximum.reduceat(delays_ms, starts).tolist()
+    for channel, edges, delay_ms in zip(channels.tolist(), groups, max_delays_ms, strict=True):
+        if channel in names:
+            detail = f"{delay_ms} ms {describe_edges(edges)}"
+            yield create_finding(ProblemKind.DELAY, channel, edges, observations.late_audiences.get(channel), detail)
 
 
-def list_late_pairs(reports: Mapping[int, NodeReport]) -> list[Pair]:
-    return [(channel, edge) for edge, report in reports.items() for channel in report.late_delays_ms]
+def list_late_pairs(reports: Mapping[int, NodeReport]) -> NDArray[np.uint32]:
+    """Return the channels, the edges and the delays in ms. An overload can make most pairs late."""
+    tables = [report.late_delays_ms for report in reports.values()]
+    channels, delays_ms = np.frombuffer(b"".join(tables), np.uint32).reshape(-1, 2).T
+    edges = np.repeat(np.array(list(reports), np.uint32), [len(table) // PAIR_SIZE_BYTES for table in tables])
+    return np.stack([channels, edges, delays_ms])

@@ -58,6 +58,8 @@ class ReportQueue:
         reports, acknowledgements, encoded_reports, new_nodes = self._table.take_reports(), list[int](), [], []
         for report in reports:
             state, node = report.state, report.state.node
+            if state.late_delays_ms or state.refused_requests or state.input_health:  # Only for the operator.
+                state = msgspec.structs.replace(state, late_delays_ms=b"", refused_requests=(), input_health=b"")
             if node in self._origins:  # A failover or a descriptor waits for it.
                 encoded_reports.append(msgspec.msgpack.encode(state))
             elif node in self._nodes_with_conditions or (node in self._waiting_states and _has_conditions(state)):

@@ -27,10 +27,9 @@ from relaytree.model.control_messages import (
 from relaytree.model.credentials import SignedCredentials, has_later_rotation
 from relaytree.model.neighbors import Neighbor
 from relaytree.model.node_plan import NodePlan, NodeUpdate, StaleIndexes, decompress_update
-from relaytree.model.reports import NodeReport
+from relaytree.model.reports import NodeReport, pack_channel_values
 from relaytree.model.token_bucket import TokenBucket
 from relaytree.node.control.peers import PeerService, TunnelRequest
-from relaytree.node.control.report_merging import pack_viewer_counts
 from relaytree.node.control.sessions import (
     RESPONSE_CHECK_INTERVAL_S,
     Connect,
@@ -325,7 +324,7 @@ class ControlClient:
         if not (is_due or viewer_counts) and encoded_state == self._previous_encoded_state:
             return False
         self._sequence += 1
-        report = SequencedReport(self._start_epoch, self._sequence, state, pack_viewer_counts(viewer_counts))
+        report = SequencedReport(self._start_epoch, self._sequence, state, pack_channel_values(viewer_counts))
         report.is_periodic, report.lag_ms = is_periodic, lag_ms
         if self._loop.time() < self._cut_sites_expiry_s:
             report.cut_sites = self._cut_sites
