@@ -6,21 +6,26 @@ import numpy as np
 import pytest
 from msgspec.structs import replace
 
+from relaytree.controller.planner.planning_loop import PlanningLoop
+from relaytree.controller.planner.worker import WorkerState
 from relaytree.model.scenario import DEMAND_DTYPE, Scenario
 from relaytree.testbed.history.manifest import LoadSettings
+from relaytree.testbed.virtual_time import patches
 from tests.support.planning import create_channel, create_topology, create_trunk
 from tests.support.virtual_time import read_streams, simulate_scenario
 
 EDGE_COUNTS, CHANNEL_COUNT, FAULT_TIME_S = [40, 4, 4], 8, 3.0
 MAX_STALL_S = 0.9  # If the probes start only with a suspicion, the longest stall is 1.0 s.
+PLANNING_DURATION_S = 0.2
 
 
 async def pause_large_site(run):
     await asyncio.sleep(FAULT_TIME_S)
-    await run.injector.apply_fault("pause", "site:site-1", [f"node-{node + 1}" for node in range(EDGE_COUNTS[0])])
+    names = [f"node-{node + 1}" for node in range(EDGE_COUNTS[0])]
+    return await run.injector.apply_fault("pause", "site:site-1", names)
 
 
-def simulate_site_loss(directory, script=pause_large_site, **options):
+def create_scenario():
     channels = [replace(create_channel(index, 50), fps=5.0) for index in range(CHANNEL_COUNT)]
     trunks = [
         create_trunk(0, 1),
@@ -31,8 +36,11 @@ def simulate_site_loss(directory, script=pause_large_site, **options):
     ]
     edges = range(EDGE_COUNTS[0] + 1, sum(EDGE_COUNTS) + 1)
     demand = np.array([(0, channel, edge, 1) for channel in range(CHANNEL_COUNT) for edge in edges], DEMAND_DTYPE)
-    scenario = Scenario(create_topology(EDGE_COUNTS, trunks, channels), demand)
-    report, _ = simulate_scenario(scenario, directory, FAULT_TIME_S + 3, script, **options)
+    return Scenario(create_topology(EDGE_COUNTS, trunks, channels), demand)
+
+
+def simulate_site_loss(directory, script=pause_large_site, **options):
+    report, _ = simulate_scenario(create_scenario(), directory, FAULT_TIME_S + 3, script, **options)
     return report, read_streams(directory)
 
 
@@ -63,3 +71,52 @@ def test_streams_behind_a_paused_site_survive_on_a_slow_host(tmp_path, jitter_ms
     """The jitter stands for the ticks and the waits of nodes that share a host."""
     report, _ = simulate_site_loss(tmp_path, load=LoadSettings(warm_up_s=3), cpu_time_scale=24, jitter_ms=jitter_ms)
     assert not report.violations
+
+
+def slow_down_repair_steps():
+    """Make each planning step that changes the lost nodes last `PLANNING_DURATION_S`, as in a large network."""
+    call_worker = patches._InlineWorker.call
+
+    async def call_slowly(worker, function, *arguments):
+        lost_nodes = worker._state.plan.lost_nodes if worker._state.plan else frozenset()
+        result = await call_worker(worker, function, *arguments)
+        if function is WorkerState.run_step and worker._state.plan.lost_nodes != lost_nodes:
+            await asyncio.sleep(PLANNING_DURATION_S)
+        return result
+
+    patches._InlineWorker.call = call_slowly
+
+
+async def pause_with_slow_planner(run):
+    slow_down_repair_steps()
+    await pause_large_site(run)
+
+
+def test_repair_is_planned_while_the_pings_of_a_paused_site_run(tmp_path):
+    report, streams = simulate_site_loss(tmp_path, pause_with_slow_planner)
+    assert not report.violations
+    assert max(np.diff(stream.receive_times_s).max() for stream in streams) < MAX_STALL_S
+
+
+async def resume_site_before_its_verdict(run):
+    """Return the size of every lost set that an epoch has had, and whether a later epoch was saved."""
+    loops, lost_counts, wait_for_verdict = [], set(), PlanningLoop._wait_for_verdict
+
+    async def record_speculation(loop, nodes):
+        loops.append(loop)
+        return await wait_for_verdict(loop, nodes)
+
+    PlanningLoop._wait_for_verdict = record_speculation
+    fault = await pause_large_site(run)
+    while not loops:
+        await asyncio.sleep(0.005)
+    await run.injector.undo_fault(fault)
+    for _ in range(200):
+        await asyncio.sleep(0.005)
+        lost_counts.add(len(loops[0]._saved.plan.lost_nodes))
+    return lost_counts, await loops[0].request_epoch() is not None
+
+
+def test_speculative_repair_is_never_saved_if_the_site_answers(tmp_path):
+    report, result = simulate_scenario(create_scenario(), tmp_path, FAULT_TIME_S + 3, resume_site_before_its_verdict)
+    assert result == ({0}, True) and not report.violations

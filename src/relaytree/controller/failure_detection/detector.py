@@ -90,6 +90,7 @@ class _ProbeRound:
     is_idle_origin_check: bool = False
     is_site_silent: bool = False  # A frontend has started it, because it misses the messages of the whole site.
     is_site_pinged: bool = False
+    is_site_loss_likely: bool = False  # At some time, the loss of the whole site lacked only the timeouts of its pings.
     unawaited_nodes: frozenset[int] = frozenset()  # Their pings have long timeouts, and delay no verdict.
     returned_nodes: set[int] = field(default_factory=set)  # After another verdict, so their results are outdated.
     child_sites: dict[tuple[int, int], bool] = field(
@@ -114,6 +115,10 @@ class _ProbeRound:
         silent_nodes = {ping.node for ping in pings if ping.is_complete and ping.outcome not in _ANSWERED_OUTCOMES}
         cases = [case for case in self.cases if case.probe.peer not in silent_nodes.intersection(failed_suspects)]
         return all(probe.is_complete or probe.node in silent_nodes for case in cases for probe in filter(None, case))
+
+    def have_most_pings_expired(self) -> bool:
+        """A frontend's estimate of some round trips, and so their timeout, is too long."""
+        return 2 * sum(ping.outcome == ProbeOutcome.NO_ANSWER for ping in self.pings.values()) > len(self.pings)
 
     def get_data_probes(self) -> list[ProbeState]:
         return [probe for case in self.cases for probe in case if probe is not None]
@@ -246,6 +251,14 @@ class FailureDetector:
         """Return whether a probe round is waiting for probes that a healthy path would have answered."""
         return any(now_s - running.start_time_s >= SCAN_INTERVAL_S for running in self._probe_rounds.values())
 
+    def find_likely_lost_nodes(self) -> frozenset[int]:
+        """Return the nodes of the silent sites whose running probe rounds will almost certainly end in their loss.
+
+        A site with an origin that can fail over is omitted, because that plan requires the checks of further trunks.
+        """
+        site_nodes = (each.pings.keys() for each in self._probe_rounds.values() if each.is_site_loss_likely)
+        return frozenset().union(*filter(self._other_origins.keys().isdisjoint, site_nodes))
+
     def advance_as_follower(
         self, lost_nodes: frozenset[int], lost_trunks: frozenset[SitePair], leader_silence_s: float, now_s: float
     ) -> None:
@@ -298,7 +311,9 @@ class FailureDetector:
             self._start_failover_checks(probe_round, now_s)
             self._evaluate_trunks(site, probe_round, now_s)
             failed_suspects = self._find_failed_suspects(site, probe_round, now_s)
-            if self._is_whole_site_lost(site, probe_round):
+            is_site_suspected = self._is_whole_site_suspected(site, probe_round)
+            probe_round.is_site_loss_likely |= is_site_suspected and now_s >= probe_round.start_time_s + SCAN_INTERVAL_S
+            if is_site_suspected and probe_round.have_most_pings_expired():
                 self._record_lost_nodes(self._probe_rounds.pop(key).pings.keys() - probe_round.returned_nodes, now_s)
             elif probe_round.is_complete_without(failed_suspects):
                 self._evaluate_nodes(self._probe_rounds.pop(key), failed_suspects, now_s)
@@ -477,16 +492,12 @@ class FailureDetector:
                     failed_suspects.add(suspect)
         return failed_suspects
 
-    def _is_whole_site_lost(self, site: int, probe_round: _ProbeRound) -> bool:
-        """If no node of a large site answers, suspicions from several other sites replace the slower data probes.
-
-        Half of the pings suffice, because a frontend's estimate of some round trips, and so their timeout, is too long.
-        """
+    def _is_whole_site_suspected(self, site: int, probe_round: _ProbeRound) -> bool:
+        """If no node of a large site answers, suspicions from several other sites replace the slower data probes."""
         nodes = self._topology.nodes
         if not probe_round.is_site_silent or probe_round.get_reached_nodes():
             return False
-        outcomes = [ping.outcome for ping in probe_round.pings.values()]
-        if min(outcomes) != ProbeOutcome.NO_ANSWER or 2 * outcomes.count(ProbeOutcome.NO_ANSWER) <= len(outcomes):
+        if any(ping.outcome in _ANSWERED_OUTCOMES for ping in probe_round.pings.values()):
             return False
         reporter_sites = {
             nodes[reporter].site

@@ -1,6 +1,9 @@
 """Drives the worker: on a follower it keeps an engine at the saved plan, and on the leader it proposes epochs.
 
 The leader has one proposer at a time: the engine while it runs, and otherwise `_save_direct_epochs`.
+
+The repair of a large site takes as long as its pings, so it is planned *speculatively* while they run. That epoch is
+proposed only after the verdict. Without one, the engine is discarded. See journal/site-loss-repair.md.
 """
 
 import asyncio
@@ -41,6 +44,8 @@ from relaytree.runtime.logs import EventLog
 WORKER_RESTART_DELAY_S = 0.2
 # A follower builds a new engine this long after it has lost one, when the repair that caused that is over.
 FOLLOWER_REBUILD_DELAY_S = 3.0
+# A new engine takes as long as a new leader's, so no repair is planned speculatively for this long after a wrong one.
+SPECULATION_BACKOFF_S = 60.0
 # After a loss of epochs, running nodes keep their plans for up to this long until all others have reported.
 ALL_REPORTS_TIMEOUT_S = 2 * REPORT_INTERVAL_S
 
@@ -93,6 +98,8 @@ class PlanningLoop:
         self._delay_results: dict[DelayedPath, bool] = {}
         self._successor_status = SuccessorStatus(verified_trunks=frozenset())
         self._lost: Lost = (frozenset(), frozenset())
+        self._likely_lost_nodes: frozenset[int] = frozenset()
+        self._speculation_resume_time_s = 0.0
         self._origin_incarnations: dict[int, int] = {}
         self._epoch_requests: list[asyncio.Future[int | None]] = []
         self._is_verdict_likely = False
@@ -168,6 +175,12 @@ class PlanningLoop:
             self._lost = lost
             self._has_input.set()
 
+    def set_likely_lost_nodes(self, nodes: frozenset[int]) -> None:
+        """Call this together with `set_lost`, so that the nodes of a verdict are always in one of the two sets."""
+        if nodes != self._likely_lost_nodes:
+            self._likely_lost_nodes = nodes
+            self._has_input.set()
+
     def set_partitioned_nodes(self, nodes: frozenset[int]) -> None:
         if nodes != self.partitioned_nodes:
             _logger.info("partitioned_nodes_changed", nodes=sorted(nodes))
@@ -204,7 +217,7 @@ class PlanningLoop:
         else:
             _resolve_requests(self._epoch_requests, None)
             self._origin_incarnations.clear()
-            self.partitioned_nodes = self._crashed_nodes = frozenset()
+            self.partitioned_nodes = self._crashed_nodes = self._likely_lost_nodes = frozenset()
         self._has_input.set()
 
     def notify_saved_epoch(self) -> None:
@@ -369,7 +382,9 @@ class PlanningLoop:
             sent_lost = None
             while engine_run is self._engine_run:
                 self._has_input.clear()
-                lost, sent_lost = None if self._lost == sent_lost else self._lost, self._lost
+                speculative_nodes = self._select_speculative_nodes()
+                planned_lost = self._lost[0] | speculative_nodes, self._lost[1]
+                lost, sent_lost = None if planned_lost == sent_lost else planned_lost, planned_lost
                 inputs = PlanningInputs(
                     self._new_reports.take_batch(time.monotonic()),
                     lost,
@@ -390,6 +405,8 @@ class PlanningLoop:
                 result = await worker.call(WorkerState.run_step, inputs)
                 entry, delay_s, self.switchover_trunks, self.delayed_paths = result
                 self.planning_time_s += time.monotonic() - start_time_s
+                if speculative_nodes and not await self._wait_for_verdict(speculative_nodes):
+                    return
                 if entry is None:
                     has_backlog = self._new_reports.has_waiting_reports
                     await self._wait_for_input(min(delay_s, TICK_INTERVAL_S) if has_backlog else delay_s)
@@ -401,6 +418,25 @@ class PlanningLoop:
                     return
         finally:
             self._end_engine_run()
+
+    def _select_speculative_nodes(self) -> frozenset[int]:
+        """A verdict that no saved epoch has yet must not wait for another one."""
+        plan = self._saved.plan
+        is_current = plan is not None and (plan.lost_nodes, plan.lost_trunks) == self._lost
+        is_allowed = is_current and time.monotonic() >= self._speculation_resume_time_s
+        return self._likely_lost_nodes - self._lost[0] if is_allowed else frozenset()
+
+    async def _wait_for_verdict(self, nodes: frozenset[int]) -> bool:
+        """Return whether most of `nodes` are lost when their probe rounds end. The next epoch restores the others."""
+        while not nodes.isdisjoint(self._likely_lost_nodes):
+            self._has_input.clear()
+            await self._has_input.wait()
+        self._has_input.set()
+        if 2 * len(nodes & self._lost[0]) > len(nodes):
+            return True
+        _logger.info("speculative_repair_discarded", node_count=len(nodes))
+        self._speculation_resume_time_s = time.monotonic() + SPECULATION_BACKOFF_S
+        return False
 
     def _end_engine_run(self) -> None:
         engine_run, self._engine_run = self._engine_run, None

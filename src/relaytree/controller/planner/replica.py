@@ -244,6 +244,7 @@ class PlannerReplica:
     def _publish_verdicts(self, now_s: float) -> None:
         detector = self._detector
         self.planning.set_verdict_likely(detector.is_verdict_likely(now_s))
+        self.planning.set_likely_lost_nodes(detector.find_likely_lost_nodes())
         self.planning.set_partitioned_nodes(detector.partitioned_nodes)
         status = detector.successor_checks.check_successors(self.planning.switchover_trunks, now_s)
         self.planning.set_successor_status(status)
