@@ -29,6 +29,7 @@ from relaytree.planning.protection.deputies import size_deputy_spare
 from relaytree.planning.protection.failure_spare import iterate_protection, set_standby_queue_delay
 from relaytree.planning.protection.heals import size_heal_headroom
 from relaytree.planning.protection.joins import add_distant_arrivals, iterate_join_headroom
+from relaytree.planning.protection.lane_joins import size_growth_headroom
 from relaytree.planning.protection.standby import StandbyPlane
 from relaytree.planning.routing.balancing import balance_trunks, requires_balancing
 from relaytree.planning.routing.branches import list_branches
@@ -392,6 +393,8 @@ class Planner:
             add_distant_arrivals(self.network, self.graph, arrivals)
         self.editor.session_duration_s = self.demand.session_duration_s
         yield from iterate_join_headroom(self.network, arrivals, step_count)
+        if self._settings.join_horizon_s:
+            size_growth_headroom(self.network, self.demand.growth.estimate_recent_rates(self.editor.now_s))
         if is_full and self.standby_plane.add_standbys_for_joins():
             self._update_roles(self._rank_trunks(), is_optimizing=False)
             yield from self._iterate_sizing_attempt(is_full=False, step_count=step_count)

@@ -14,6 +14,7 @@ _SAMPLE_INTERVAL_S = 1.0
 _WINDOW_DURATION_S, _WINDOW_COUNT = 4.0, 5
 # With steady demand, that median has 0.54 times the deviation of one window. This is two of its own deviations.
 _MIN_WINDOW_DEVIATIONS = 1.1
+_RECENT_INTERVAL_S = 2 * _SAMPLE_INTERVAL_S  # Samples wait for an epoch, so a shorter interval can have none.
 _MIN_JOINABLE_SHARE = 0.05
 _MAX_PAUSE_GROWTH_SHARE = 0.25  # A sample interval with at most this share of the median growth is part of a *pause*.
 _MIN_MISSED_JOIN_COUNT = 9  # A pause in which fewer were expected is within three deviations of a Poisson process.
@@ -67,6 +68,13 @@ class Growth:
         arrival_counts = (pair_growth - channel_growth).clip(0) / joinable_shares.clip(_MIN_JOINABLE_SHARE)
         start_counts = channel_growth / (len(is_watched) - watched_counts).clip(1)
         arrivals[:, sites] += np.where(is_watched, arrival_counts / watched_counts, start_counts)
+
+    def estimate_recent_rates(self, now_s: float) -> NDArray[np.float64]:
+        """Return each site's new pairs per second in the slower of the two latest intervals, which omits a step."""
+        if not self._samples:
+            return np.zeros(0)
+        increments = self._compute_increments(now_s, _RECENT_INTERVAL_S)[-2:, 1]
+        return np.asarray(increments.min(axis=0) / _RECENT_INTERVAL_S)
 
     def pop_release(self, session_duration_s: float, now_s: float) -> bool:
         """Return whether most of the growth that `add_arrivals` has added has ended since the last True."""

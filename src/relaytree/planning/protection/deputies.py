@@ -19,6 +19,7 @@ from relaytree.planning.tables.state import (
     ACTIVE,
     DEPUTY_LANE,
     RESERVE_RELAY,
+    STANDBY,
     UNUSABLE,
     Positions,
     Records,
@@ -46,9 +47,11 @@ def _select_deputies(state: State) -> NDArray[np.int64]:
         candidates = candidates[np.lexsort((-nodes["egress_kbps"][candidates], -nodes["rank"][candidates]))]
         if len(candidates):
             deputies[edges] = candidates[0]
-            for standby, deputy in zip(standbys[1:], candidates[1:], strict=False):
-                deputies[edges[backups == standby]] = deputy
-            deputies[candidates[: len(standbys)]], deputies[candidates[0]] = candidates[0], INGRESS
+            for standby in standbys[1:]:
+                # The main standby outlives the failure of a further one, and has passed it most of its joins.
+                for deputy in candidates[1:][nodes["local_backup"][candidates[1:]] == standby][:1]:
+                    deputies[edges[backups == standby]], deputies[deputy] = deputy, main_standby
+            deputies[candidates[0]] = INGRESS
     return deputies
 
 
@@ -74,7 +77,7 @@ def _list_spare_links(network: Network, branches: Records) -> tuple[NDArray[Any]
     # A main standby needs its deputy only if the standby of another site fails.
     edge_kbps = np.bincount(targets, rates_kbps * (is_trunk | ~is_feed), len(sites))
     edges = np.flatnonzero(deputies < INGRESS)
-    group_kbps = np.bincount(deputies[edges], edge_kbps[edges], len(sites))
+    group_kbps = np.bincount(deputies[edges], edge_kbps[edges], len(sites)) * (state.nodes["rank"] != STANDBY)
     site_kbps = np.bincount(sites[targets], rates_kbps * is_feed, len(main_deputies))
     edge_kbps = np.maximum(edge_kbps, np.minimum(edge_kbps + group_kbps, site_kbps[sites]))
     # A standby joins over its trunk if a local link is full, but its deputy asks the local relay first. Channels do not

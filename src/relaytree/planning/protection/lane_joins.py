@@ -1,8 +1,12 @@
-"""Join headroom on the wide local links of lanes. See journal/bill-levers.md.
+"""Join headroom on primary local links: the wide ones of lanes, and all while a site's demand grows fast.
 
 A join through a standby is reserved four times: on the links into the standby and out of it, and on their copies
 through the deputy. On its lane's link it needs one reservation, most of which is that link's scene headroom, and spare
 on the standby's link only for the lanes that fail together. So the standby plane is sized for the overflow alone.
+See journal/bill-levers.md.
+
+Such a join also takes a refusal, a subscription at the standby and a move, and one standby handles those of many edges.
+That CPU time limits a cold start. See journal/relay-cpu-spread.md.
 """
 
 import numpy as np
@@ -10,7 +14,16 @@ import numpy as np
 from relaytree.model.node_plan import INGRESS
 from relaytree.planning.steiner.graph import Floats
 from relaytree.planning.tables.network import Network
-from relaytree.planning.tables.state import STANDBY, Indexes, Positions, State, entry_kernel, size_link, to_float
+from relaytree.planning.tables.state import (
+    STANDBY,
+    Indexes,
+    Positions,
+    Records,
+    State,
+    entry_kernel,
+    size_link,
+    to_float,
+)
 
 # An edge whose lanes' links have fewer channels on average expects so few joins that the standby's minimum covers them.
 _MIN_CHANNEL_COUNT = 12
@@ -18,6 +31,33 @@ _MIN_CHANNEL_COUNT = 12
 _RATE_QUANTILE, _FORECAST_FACTOR = 0.95, 0.5
 # The share of the forecast joins that such a link leaves to the standby.
 OVERFLOW_SHARE = 0.15
+# A site's demand grows fast from this many pairs a second, if they are also this share of its local branches.
+_MIN_GROWTH_PAIRS_PER_S, _MIN_GROWTH_SHARE_PER_S = 50.0, 0.01
+_GROWTH_HORIZON_S = 3.0  # Each epoch restores the headroom for it.
+
+
+def _compute_large_rate_kbps(channels: Records) -> float:
+    return float(np.quantile(channels["rate_kbps"], _RATE_QUANTILE, method="higher")) if len(channels) else 0.0
+
+
+def size_growth_headroom(network: Network, pairs_per_s: Floats) -> None:
+    """Give join headroom to the relays' local links without any, in the sites whose demand grows fast.
+
+    `pairs_per_s` has each site's growth. Follows the sizing of all other join headroom.
+    """
+    if not (pairs_per_s >= _MIN_GROWTH_PAIRS_PER_S).any():
+        return
+    state, links = network.state, network.links
+    sites = state.nodes["site"][links["source"]]
+    is_local = (sites == state.nodes["site"][links["target"]]) & (links["branch_count"] > 0)
+    shares_per_s = pairs_per_s / np.bincount(sites, links["branch_count"] * is_local, len(pairs_per_s)).clip(1)
+    is_growing = (pairs_per_s >= _MIN_GROWTH_PAIRS_PER_S) & (shares_per_s >= _MIN_GROWTH_SHARE_PER_S)
+    is_selected = is_local & is_growing[sites] & (state.nodes["rank"][links["source"]] < STANDBY)
+    rows = np.flatnonzero(is_selected & (state.headrooms["join_rate_kbps"][: len(links)] == 0))
+    channel_kbps = np.ceil(_compute_large_rate_kbps(state.channels[~network.is_channel_removed]))
+    rates_kbps = links["rate_kbps"][rows] * (_GROWTH_HORIZON_S * shares_per_s[sites[rows]]).clip(max=1)
+    # In whole channels, so that a sizing changes few links.
+    _size_links(state, rows, channel_kbps * np.ceil(rates_kbps / channel_kbps))
 
 
 class LaneJoins:
@@ -27,8 +67,7 @@ class LaneJoins:
         self._network, self._edges, state = network, edges, network.state
         channels = state.channels[state.channels["follows_lane"] & ~network.is_channel_removed]
         self._lane_count = int(channels["lane"].max(initial=-1)) + 1
-        max_rate_kbps = np.quantile(channels["rate_kbps"], _RATE_QUANTILE, method="higher") if len(channels) else 0
-        rows = self._find_links()
+        max_rate_kbps, rows = _compute_large_rate_kbps(channels), self._find_links()
         # The lanes that each edge receives in its site. Several can share a link.
         self._lane_counts = (state.lane_parents[: self._lane_count, edges] != INGRESS).sum(axis=0)
         is_wide = state.links["branch_count"][rows].sum(axis=0) >= _MIN_CHANNEL_COUNT * self._lane_counts

@@ -22,7 +22,9 @@ from relaytree.planning.tables.network import Network
 from relaytree.planning.tables.saved_state import SavedState
 from relaytree.planning.tables.state import DRAINED, NO_INDEX, PREFERRED_RELAY, RESERVE_RELAY, STANDBY, UNUSABLE
 
-_MAX_GROUP_SIZE = 48
+# A standby handles each join and each repair of its group, which takes CPU time. So the group's edges times the
+# topology's channels have a limit, within this range of sizes. See journal/relay-cpu-spread.md.
+_MAX_GROUP_ROUTE_COUNT, _GROUP_SIZE_RANGE = 72_000, (24, 48)
 _MIN_GROUP_COUNT_WITHOUT_MAIN = 3
 _MIN_MAIN_SHARE = 0.1  # The other standbys have the egress for a smaller share of the edges.
 # A repair's request and its first frames each cross the tree once, which limits the tree's delay.
@@ -189,6 +191,8 @@ class StandbyPlane:
         min_egress_kbps, drain_levels = state.channels["rate_kbps"].max(initial=0), state.nodes["drain_level"].tolist()
         local_backups, max_counts = np.full(len(ranks), NO_NODE), self._count_max_standbys().tolist()
         trunk_kbps = np.bincount(self._graph.sources, self._estimate_trunk_spare(), len(self._standbys)).tolist()
+        channel_count = max(int(np.count_nonzero(~self._network.is_channel_removed)), 1)
+        max_group_size = int(np.clip(_MAX_GROUP_ROUTE_COUNT // channel_count, *_GROUP_SIZE_RANGE))
         for site, edges in enumerate(np.split(state.site_edges, state.site_offsets[1:-1])):
             usable_edges = sorted(
                 edges[ranks[edges] < UNUSABLE].tolist(),
@@ -198,7 +202,7 @@ class StandbyPlane:
             capable_edges = [edge for edge in relays if egress_kbps[edge] >= min_egress_kbps]
             typical_kbps = min([egress_kbps[edge] for edge in self._standbys[site] or capable_edges[:2]], default=0)
             required_count, main_share = self._size_groups(site, typical_kbps, trunk_kbps[site])
-            min_count = max(math.ceil(len(edges) / _MAX_GROUP_SIZE), min(required_count, max_counts[site]))
+            min_count = max(math.ceil(len(edges) / max_group_size), min(required_count, max_counts[site]))
             count = min(max(min_count, self._min_standby_counts[site]), len(capable_edges) // 2)
             standbys = [edge for edge in self._standbys[site] if edge in capable_edges][:count]
             candidates = [edge for edge in reversed(capable_edges[1:]) if edge not in standbys]
@@ -219,6 +223,8 @@ class StandbyPlane:
                 is_short = len(standbys) > max(min_count, _MIN_GROUP_COUNT_WITHOUT_MAIN)
                 can_delegate = 0 < self._expected_kbps[site, 0] <= (len(standbys) - 1) * _MAX_UTILIZATION * typical_kbps
                 is_short |= can_delegate and len(standbys) > min_count
+                # Without lanes, it also passes on many joins of the other groups, and feeds their deputies.
+                is_short |= len(standbys) > _MIN_GROUP_COUNT_WITHOUT_MAIN and not self._expected_kbps[site, 0]
                 is_short |= main_share < _MIN_MAIN_SHARE and len(standbys) > 1
                 main_count = 0 if is_short else round(min(main_share, 1 / len(standbys)) * len(edges))
                 local_backups[edges] = np.resize(standbys[1:] or standbys, len(edges))

@@ -1,0 +1,58 @@
+"""The planner spreads the work for each branch, join and repair over the edges of a large site."""
+
+from itertools import product
+
+import numpy as np
+import pytest
+from msgspec.structs import replace
+
+from relaytree.model.plan import compute_parents
+from relaytree.planning.bill import compute_bill
+from tests.support.planning import EngineDriver, create_channel, create_topology, create_trunk
+
+
+def create_site(edge_count, channel_count):
+    channels = [replace(create_channel(index, 50), fps=5.0) for index in range(channel_count)]
+    return create_topology([edge_count], [create_trunk(0, 1)], channels)
+
+
+def draw_pairs(edge_count, channel_count, share):
+    pairs = np.random.default_rng(1).permutation(list(product(range(channel_count), range(1, edge_count + 1))))
+    return list(map(tuple, pairs[: round(share * len(pairs))].tolist()))
+
+
+def count_direct_joins(inspector, pairs):
+    """Return how many of `pairs` their primary parent has, and would admit alone."""
+    parents, links = inspector.primary_parents, inspector.links
+    keys = [(channel, (int(parents[channel, edge]), edge)) for channel, edge in pairs]
+    return sum(
+        key in links and (channel, key[0]) in inspector.active_pairs and inspector.can_admit(key, [channel])
+        for channel, key in keys
+    )
+
+
+def test_no_relay_of_a_large_site_has_twice_the_mean_number_of_branches():
+    inspector = EngineDriver(create_site(100, 400), draw_pairs(100, 400, 0.15)).settle(0)
+    counts = np.bincount([path[1] for path in inspector.paths.values()])[1:]
+    assert counts.max() < 2 * counts.sum() / 100
+
+
+@pytest.mark.parametrize(("channel_count", "standby_count"), [(300, 1), (3000, 2)])
+def test_site_has_more_standbys_for_more_channels(channel_count, standby_count):
+    plan = EngineDriver(create_site(40, channel_count), [(0, 1)]).settle(0).plan
+    backups = compute_parents(plan, np.array([0]), is_backup=True)[0, 1:]
+    assert len(set(backups.tolist()) - {0}) == standby_count
+
+
+def test_primary_links_admit_the_joins_of_a_cold_start_until_it_ends():
+    topology, pairs = create_site(12, 600), draw_pairs(12, 600, 0.5)
+    driver = EngineDriver(topology)
+    for start in range(0, len(pairs), 300):
+        inspector = driver.settle(1)
+        if start >= 2100:
+            new_pairs = [pair for pair in pairs[start : start + 300] if pair not in inspector.active_pairs]
+            assert count_direct_joins(inspector, new_pairs) > 0.7 * len(new_pairs)
+        driver.set_viewers(pairs[start : start + 300], 1)
+    plans = driver.settle(70).plan, EngineDriver(topology, pairs).settle(70).plan
+    bill, steady_bill = (compute_bill(topology, plan.links).total for plan in plans)
+    assert bill < 1.1 * steady_bill
