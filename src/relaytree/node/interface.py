@@ -103,6 +103,10 @@ class FrameSource(msgspec.Struct, eq=False):
     takeover_time_s: float = -math.inf  # When its retained frames were last published. The caller sets it.
     stall_time_s: float = math.inf  # Without another frame, it counts as stalled from then on. The caller sets it.
     arrival_time_s: float = math.inf  # Of the frame that is being published, if it is earlier. The caller sets it.
+    # The caller also sets these three for each frame. After the first, the origin may have left that frame unread.
+    drained_time_s: float = math.inf
+    is_throttled: bool = False  # That has filled the receive window, so the publisher holds further frames.
+    decoding_time_s: float = math.nan  # Of the latest MPEG-TS picture.
     waiting_count: int = 0
     numbered_count: int = 0
     last_sequence: int | None = None

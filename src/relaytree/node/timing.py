@@ -75,6 +75,8 @@ LATE_REFUSAL_DELAY_S = RECOVERY_BOUND_S / 2
 
 # A takeover waits for a keyframe that is due within this time. A replay from the previous one would take as long.
 MAX_KEYFRAME_WAIT_S = RECOVERY_BOUND_S / 4
+# An origin adds a longer wait in a publisher's socket to a frame's age. The estimate is uncertain by as much.
+MAX_UNREAD_DURATION_S = CHECK_INTERVAL_S
 
 # Overload. See journal/overload.md.
 

@@ -15,6 +15,7 @@ import uvloop
 from relaytree.runtime.connection_queue import FULL_QUEUE_DELAY_S, AcceptedConnection, ConnectionQueue
 from relaytree.runtime.input_limits import CONNECTION_DURATION_S, CpuBudget, InputBudgets, LimitedConnection
 from relaytree.runtime.tasks import report_client_error, start_task
+from relaytree.runtime.tls_input import TlsInput
 
 HANDSHAKE_TIMEOUT_S = 10.0
 ACCEPT_BATCH_SIZE = 64  # Per loop iteration, so that overlay links are served in between.
@@ -116,16 +117,17 @@ class Acceptor:
     async def _run_handshake(self, tcp_socket: socket.socket, context: ssl.SSLContext) -> None:
         """The loop's `ssl` parameter would put TLS below the limits."""
         module: Any = uvloop.loop if isinstance(self._loop, uvloop.Loop) else asyncio.sslproto
-        handshake = self._loop.create_future()
+        handshake, tls_input = self._loop.create_future(), TlsInput(context)
         tls_protocol = module.SSLProtocol(
             self._loop,
             self._create_protocol(),
-            context,
+            tls_input,
             handshake,
             server_side=True,
             ssl_handshake_timeout=HANDSHAKE_TIMEOUT_S,
         )
         connection = LimitedConnection(self._budgets, tls_protocol, _TLS_SIZE_BYTES)
+        connection.tls_input = tls_input
         try:
             await self._loop.connect_accepted_socket(lambda: connection, tcp_socket)
             await asyncio.wait([handshake])  # A traceback would form a cycle, and delay the release of the TLS buffers.

@@ -18,10 +18,11 @@ import time
 from collections import OrderedDict
 from collections.abc import Callable
 from enum import Enum, auto
-from typing import Any, cast
+from typing import Any, Protocol, cast
 
 from relaytree.model.token_bucket import TokenBucket
 from relaytree.runtime.tasks import report_client_error
+from relaytree.runtime.tls_input import TlsInput
 
 MAX_UNAUTHENTICATED_BYTES = 128 << 20
 LIMITS_KEY = "limited_connection"  # For `get_extra_info`, which also passes through TLS.
@@ -33,10 +34,11 @@ _MAX_NEW_CONNECTION_DURATION_S = 0.01  # Several times a handshake and a request
 # this share of the time in addition.
 _AUTHENTICATED_BYTE_DURATION_S, _AUTHENTICATED_SHARE = 20e-9, 0.03
 CONNECTION_DURATION_S, _READ_DURATION_S = 200e-6, 40e-6  # Estimates of the event loop's own work.
-MIN_DIRECT_BYTES = round(_READ_DURATION_S / _AUTHENTICATED_BYTE_DURATION_S)
 _MAX_READ_DURATION_S = 0.005  # A longer read has included a garbage collection, which its connection did not cause.
 _MAX_BURST_DURATION_S = 4 * _MAX_READ_DURATION_S
 _TIMER_RESOLUTION_S = 0.001
+
+_Waiters = OrderedDict[bytes, OrderedDict[Callable[[], None], None]]  # By client.
 
 
 def get_client_key(address: Any) -> bytes:
@@ -48,47 +50,67 @@ def get_client_key(address: Any) -> bytes:
 class CpuBudget:
     """Calls its waiters at a rate at which the recorded work takes `max_share` of the time.
 
-    Clients take turns, and the waiters of one client are called in order.
+    Clients take turns, and the waiters of one client are called in order. Connections that continue a request have
+    their own queue, with up to half of the time. Otherwise their refunds would wait for all other handshakes.
     """
 
     def __init__(self, max_share: float) -> None:
         self._bucket = TokenBucket(time.monotonic(), _MAX_BURST_DURATION_S)
         self._bucket.rate = max_share
-        self._waiters: OrderedDict[bytes, OrderedDict[Callable[[], None], None]] = OrderedDict()  # By client.
+        self._new_waiters: _Waiters = OrderedDict()
+        self._continuing_waiters: _Waiters = OrderedDict()
+        self._continuing_lead_s = 0.0  # Their time minus that of the new ones, since both queues have had waiters.
         self._timer: asyncio.TimerHandle | None = None
 
     def is_available(self) -> bool:
-        return not self._waiters and (self._bucket.tokens >= 0 or self._bucket.refill_tokens(time.monotonic()) >= 0)
+        if self._new_waiters or self._continuing_waiters:
+            return False
+        return self._bucket.tokens >= 0 or self._bucket.refill_tokens(time.monotonic()) >= 0
 
     def record_work(self, duration_s: float) -> None:
         """A negative `duration_s` is a refund."""
+        had_debt = self._bucket.tokens < 0
         self._bucket.consume_tokens(time.monotonic(), duration_s)
+        if had_debt and duration_s < 0 and self._timer is not None:
+            self._timer.cancel()
+            self._set_timer()
 
-    def add_waiter(self, callback: Callable[[], None], client_key: bytes) -> None:
-        self._waiters.setdefault(client_key, OrderedDict())[callback] = None
+    def add_waiter(self, callback: Callable[[], None], client_key: bytes, is_continuing: bool = False) -> None:
+        waiters = self._continuing_waiters if is_continuing else self._new_waiters
+        waiters.setdefault(client_key, OrderedDict())[callback] = None
         if self._timer is None:
             self._set_timer()
 
     def remove_waiter(self, callback: Callable[[], None], client_key: bytes) -> None:
-        if (callbacks := self._waiters.get(client_key)) is not None:
-            callbacks.pop(callback, None)
-            if not callbacks:
-                del self._waiters[client_key]
+        for waiters in (self._new_waiters, self._continuing_waiters):
+            if (callbacks := waiters.get(client_key)) is not None:
+                callbacks.pop(callback, None)
+                if not callbacks:
+                    del waiters[client_key]
 
     def _set_timer(self) -> None:
         delay_s = self._bucket.compute_wait_s(0) + _TIMER_RESOLUTION_S
         self._timer = asyncio.get_running_loop().call_later(delay_s, self._call_waiters)
 
     def _call_waiters(self) -> None:
-        end_time_s = time.monotonic() + _MAX_BURST_DURATION_S  # Refunds must not prolong this call.
-        while self._waiters and (now_s := time.monotonic()) < end_time_s and self._bucket.refill_tokens(now_s) >= 0:
-            client_key, callbacks = self._waiters.popitem(last=False)
+        new_waiters, continuing_waiters, now_s = self._new_waiters, self._continuing_waiters, time.monotonic()
+        end_time_s = now_s + _MAX_BURST_DURATION_S  # Refunds must not prolong this call.
+        while (new_waiters or continuing_waiters) and now_s < end_time_s and self._bucket.refill_tokens(now_s) >= 0:
+            is_contended = bool(new_waiters and continuing_waiters)
+            is_continuing = self._continuing_lead_s <= 0 if is_contended else not new_waiters
+            waiters = continuing_waiters if is_continuing else new_waiters
+            client_key, callbacks = waiters.popitem(last=False)
             callback, _ = callbacks.popitem(last=False)
             if callbacks:
-                self._waiters[client_key] = callbacks
+                waiters[client_key] = callbacks
             callback()
+            start_time_s, now_s = now_s, time.monotonic()
+            lead_s = self._continuing_lead_s + (now_s - start_time_s if is_continuing else start_time_s - now_s)
+            self._continuing_lead_s = lead_s if is_contended else 0.0
+        if self._timer is not None:
+            self._timer.cancel()  # A waiter's refund has set it.
         self._timer = None
-        if self._waiters:
+        if new_waiters or continuing_waiters:
             self._set_timer()
 
 
@@ -98,7 +120,8 @@ class InputBudgets:
     def __init__(self, new_connections_share: float = _NEW_CONNECTIONS_SHARE) -> None:
         self.new_connections = CpuBudget(new_connections_share)
         self.other_connections = CpuBudget(_OTHER_CONNECTIONS_SHARE)
-        self.read_buffer = memoryview(bytearray(_AUTHENTICATED_READ_BYTES))
+        self.plaintext_buffer = memoryview(bytearray(2 * _AUTHENTICATED_READ_BYTES))
+        self.read_buffer = self.plaintext_buffer[:_AUTHENTICATED_READ_BYTES]
         self._sizes_bytes: OrderedDict[LimitedConnection, int] = OrderedDict()  # Oldest first.
         self._total_size_bytes = 0
         self.max_count = sys.maxsize  # Of the connections that hold memory.
@@ -125,6 +148,25 @@ class InputState(Enum):
 _UNAUTHENTICATED, _SUSPENDED, _AUTHENTICATED, _DISCARDED, _CLOSED = InputState
 
 
+class SocketReader(Protocol):
+    """Calls `get_buffer` and `buffer_updated` of a `LimitedConnection`, like a transport. It starts paused."""
+
+    def pause_reading(self) -> None: ...
+
+    def resume_reading(self) -> None: ...
+
+
+class BodyReader(Protocol):
+    def can_read_directly(self) -> bool:
+        """Return whether the protocol holds no input, and need not see the next."""
+
+    def read_directly(self, data: memoryview) -> bool:
+        """Return whether it has consumed `data`, which requires that the bytes pay for their parsing."""
+
+    def read_body(self) -> None:
+        """Consume what the protocol has parsed."""
+
+
 class LimitedConnection(asyncio.BufferedProtocol):
     """Passes input to `protocol`, which holds `base_size_bytes` even without any."""
 
@@ -135,8 +177,10 @@ class LimitedConnection(asyncio.BufferedProtocol):
         self._state, self._cpu_budget = _UNAUTHENTICATED, budgets.new_connections
         self._request_duration_s = CONNECTION_DURATION_S  # The CPU time since the previous answer.
         self._unparsed_data = b""  # While there is any, the transport is paused.
-        self._is_paused_by_protocol = self._is_paused = self._is_refunded = False
-        self._direct_reader: Callable[[memoryview], bool] | None = None
+        self._is_paused_by_protocol = self._is_paused = self._is_refunded = self._has_begun_request = False
+        self._reader: SocketReader | None = None  # Instead of the transport.
+        self.body_reader: BodyReader | None = None  # It gets the reads of `_reader` before `protocol`.
+        self.tls_input: TlsInput | None = None  # If `protocol` is a TLS protocol.
         self._is_expensive = False  # Reads are then small, so that `_MAX_READ_DURATION_S` covers their whole cost.
 
     def connection_made(self, transport: asyncio.BaseTransport) -> None:
@@ -147,6 +191,7 @@ class LimitedConnection(asyncio.BufferedProtocol):
 
     def connection_lost(self, exception: Exception | None) -> None:
         self._leave_budgets()
+        self.set_reader(None)
         protocol, self._protocol = self._protocol, None  # Ends the reference cycle.
         protocol.connection_lost(exception)
 
@@ -157,9 +202,22 @@ class LimitedConnection(asyncio.BufferedProtocol):
 
     def buffer_updated(self, size_bytes: int) -> None:
         data = self._budgets.read_buffer[:size_bytes]
-        is_cheap = size_bytes >= MIN_DIRECT_BYTES and self._state is _AUTHENTICATED and not self._unparsed_data
-        if not (is_cheap and self._direct_reader is not None and self._direct_reader(data)):
+        body_reader, tls_input = self.body_reader, self.tls_input
+        if body_reader is None or self._reader is None or self._state is not _AUTHENTICATED:
             self.data_received(data.tobytes())
+            return
+        if self._unparsed_data or not body_reader.can_read_directly():
+            self.data_received(data.tobytes())
+        elif tls_input is None:
+            if body_reader.read_directly(data):
+                self._is_expensive = False
+                return
+            self.data_received(data.tobytes())
+        elif not self._cpu_budget.is_available() or tls_input.has_unread_data():
+            self.data_received(data.tobytes())
+        elif self._decrypt_directly(data, tls_input, body_reader):
+            return
+        body_reader.read_body()
 
     def data_received(self, data: bytes) -> None:
         self._unparsed_data += data
@@ -195,7 +253,7 @@ class LimitedConnection(asyncio.BufferedProtocol):
         """The next request must authenticate again."""
         self._budgets.release_memory(self)
         self._set_cpu_budget(self._budgets.new_connections if self._is_refunded else self._budgets.other_connections)
-        self._request_duration_s, self._is_refunded = 0.0, False
+        self._request_duration_s, self._is_refunded, self._has_begun_request = 0.0, False, False
         self._add_memory(self._base_size_bytes + _MEMORY_BYTES_PER_INPUT_BYTE * len(self._unparsed_data))
         self.set_state(_DISCARDED if has_unread_body else _UNAUTHENTICATED)
 
@@ -206,9 +264,15 @@ class LimitedConnection(asyncio.BufferedProtocol):
             self.transport.set_protocol(self._protocol)
             self._protocol = None
 
-    def set_direct_reader(self, reader: Callable[[memoryview], bool] | None) -> None:
-        """Without TLS, offer `reader` each large read first. It accepts those whose bytes pay for their parsing."""
-        self._direct_reader = None if self._is_buffered else reader
+    def set_reader(self, reader: SocketReader | None) -> None:
+        """Let `reader` read the socket, or the transport again.
+
+        A `reader` bounds the rate of its small reads, so only the cost of their content is charged.
+        """
+        if reader is not self._reader:
+            self._set_paused(True)
+            self._reader = reader
+            self._update_reading()
 
     def record_work(self, duration_s: float) -> None:
         """Charge CPU time that unauthenticated input has caused."""
@@ -231,7 +295,7 @@ class LimitedConnection(asyncio.BufferedProtocol):
             self._budgets.add_memory(self, size_bytes)
 
     def _leave_budgets(self) -> None:
-        self._state, self._unparsed_data, self._direct_reader = _CLOSED, b"", None
+        self._state, self._unparsed_data, self.body_reader = _CLOSED, b"", None
         self._budgets.release_memory(self)
         self._cpu_budget.remove_waiter(self._parse_data, self._client_key)
 
@@ -246,37 +310,64 @@ class LimitedConnection(asyncio.BufferedProtocol):
             if self._cpu_budget.is_available():
                 self._parse_data()
                 return
-            self._cpu_budget.add_waiter(self._parse_data, self._client_key)
+            self._cpu_budget.add_waiter(self._parse_data, self._client_key, self._has_begun_request)
         self._update_reading()
 
+    def _decrypt_directly(self, data: memoryview, tls_input: TlsInput, body_reader: BodyReader) -> bool:
+        """Return whether `body_reader` has consumed the plaintext."""
+        start_time_s = time.thread_time()
+        plaintext = tls_input.decrypt_data(data, self._budgets.plaintext_buffer)
+        if (duration_s := time.thread_time() - start_time_s) > _READ_DURATION_S:
+            self._charge_read(min(duration_s, _MAX_READ_DURATION_S), len(data))
+        else:
+            self._is_expensive = False
+        if not (is_consumed := body_reader.read_directly(plaintext)):
+            self._run_protocol(self._protocol._get_app_transport().get_protocol().data_received, plaintext.tobytes())
+        if tls_input.is_ended:
+            self._protocol._get_app_transport().close()
+        return is_consumed
+
     def _parse_data(self) -> None:
-        data, self._unparsed_data, start_time_s = self._unparsed_data, b"", time.thread_time()
+        data, self._unparsed_data, self._has_begun_request = self._unparsed_data, b"", True
+        self._run_protocol(self._pass_data, data)
+        self._update_reading()
+
+    def _pass_data(self, data: bytes) -> None:
+        if self._state is _DISCARDED:
+            pass
+        elif self._is_buffered:
+            self._protocol.get_buffer(len(data))[: len(data)] = data
+            self._protocol.buffer_updated(len(data))
+        else:
+            self._protocol.data_received(data)
+
+    def _run_protocol(self, receive_data: Callable[[bytes], None], data: bytes) -> None:
+        start_time_s = time.thread_time()
         try:
-            if self._state is _DISCARDED:
-                pass
-            elif self._is_buffered:
-                self._protocol.get_buffer(len(data))[: len(data)] = data
-                self._protocol.buffer_updated(len(data))
-            else:
-                self._protocol.data_received(data)
+            receive_data(data)
         except Exception as error:  # As with a transport of the event loop, only this connection fails.
             report_client_error("protocol_failed", error)
             self.abort()
-        duration_s = min(time.thread_time() - start_time_s, _MAX_READ_DURATION_S) + _READ_DURATION_S
+        self._charge_read(min(time.thread_time() - start_time_s, _MAX_READ_DURATION_S) + _READ_DURATION_S, len(data))
+
+    def _charge_read(self, duration_s: float, size_bytes: int) -> None:
         if self._state is not _AUTHENTICATED:
             self.record_work(duration_s)
-        elif (excess_duration_s := duration_s - _AUTHENTICATED_BYTE_DURATION_S * len(data)) > 0:
+        elif (excess_duration_s := duration_s - _AUTHENTICATED_BYTE_DURATION_S * size_bytes) > 0:
             self._cpu_budget.record_work(excess_duration_s)
             self._is_expensive |= duration_s >= _MAX_READ_DURATION_S
         else:
             self._is_expensive = False
-        self._update_reading()
 
     def _update_reading(self) -> None:
         is_paused = self._is_paused_by_protocol or bool(self._unparsed_data)
         if is_paused != self._is_paused and self._state is not _CLOSED and not self.transport.is_closing():
-            self._is_paused = is_paused
-            (self.transport.pause_reading if is_paused else self.transport.resume_reading)()
+            self._set_paused(is_paused)
+
+    def _set_paused(self, is_paused: bool) -> None:
+        if is_paused != self._is_paused:
+            self._is_paused, reader = is_paused, self._reader or self.transport
+            (reader.pause_reading if is_paused else reader.resume_reading)()
 
 
 class _SharedTransport:

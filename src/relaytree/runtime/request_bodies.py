@@ -37,7 +37,7 @@ class _ChunkedBody(StreamReader):
 
 
 class _BodyFeeder:
-    """Waking the handler's task for each chunk would resume every coroutine of the server's middleware."""
+    """A `BodyReader`. Waking the handler's task for each chunk would resume every coroutine of the middleware."""
 
     __slots__ = ("_body", "_is_scheduled", "_loop", "_parser", "_receive_chunk", "result")
 
@@ -66,11 +66,12 @@ class _BodyFeeder:
         except Exception as error:
             self._fail_handler(error)
 
+    def can_read_directly(self) -> bool:
+        return self._parser.decoder is not None and not self._is_scheduled and not self.result.done()
+
     def read_directly(self, data: memoryview) -> bool:
-        """Return whether the socket's `data` has been passed on, which requires that no earlier data waits."""
-        if (decoder := self._parser.decoder) is None or self._is_scheduled or self.result.done():
-            return False
-        if (result := decoder.decode_data(data, len(data) // _MIN_DIRECT_CHUNK_BYTES)) is None:
+        decoder = cast(ChunkDecoder, self._parser.decoder)
+        if (result := decoder.decode_data(data, 1 + len(data) // _MIN_DIRECT_CHUNK_BYTES)) is None:
             return False
         try:
             if result[0] and not self._receive_chunk(result[0]):
@@ -206,16 +207,17 @@ async def feed_request_body(request: web.Request, receive_chunk: Callable[[bytes
     parser.feeder = feeder = _BodyFeeder(parser, request.content, receive_chunk)
     connection: LimitedConnection | None = request.get_extra_info(LIMITS_KEY)
     is_plain_chunked = hdrs.TRANSFER_ENCODING in request.headers and hdrs.CONTENT_ENCODING not in request.headers
-    if is_plain_chunked and _IS_PARSER_COMPILED and connection is not None:
+    if is_plain_chunked and _IS_PARSER_COMPILED:
         request.content.__class__ = _ChunkedBody
-        connection.set_direct_reader(feeder.read_directly)
+    if connection is not None:
+        connection.body_reader = feeder
     try:
         feeder.read_body()
         return await feeder.result
     finally:
         parser.feeder = None
         if connection is not None:
-            connection.set_direct_reader(None)
+            connection.body_reader = None
 
 
 def report_body_errors(protocol: Any) -> asyncio.Protocol:

@@ -290,14 +290,14 @@ class ChannelInput:
             self._latest_publisher = publisher
         source = publisher.source
         payload, flags, source.arrival_time_s, time_us, timestamp_s = frame
-        if timestamp_s is None:
-            if publisher.is_transport_stream:
-                self._numbering.audio.add_payload(payload)
-        elif stamp := self._numbering.stamp_picture(
-            publisher, payload, flags != 0, timestamp_s, time_us, preceding_bytes
-        ):
-            payload, flags = payload + stamp, flags | STAMPED_FLAG
-            self._unmetered_bytes += len(stamp)
+        if timestamp_s is not None:
+            source.decoding_time_s = timestamp_s
+            stamp = self._numbering.stamp_picture(publisher, payload, flags != 0, timestamp_s, time_us, preceding_bytes)
+            if stamp:
+                payload, flags = payload + stamp, flags | STAMPED_FLAG
+                self._unmetered_bytes += len(stamp)
+        elif publisher.is_transport_stream:
+            self._numbering.audio.add_payload(payload)
         if isinstance(
             result := self._data_plane.publish_frame(self._channel, payload, flags, time_us, source), Refusal
         ):

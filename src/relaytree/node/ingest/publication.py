@@ -67,9 +67,12 @@ class Publication(Publisher):
         self._uncounted_count += record_count
         if self._uncounted_count < _FRAME_BATCH_COUNT:
             return
-        self._record_bucket.consume_tokens(time.monotonic(), self._uncounted_count)
+        bucket, now_s = self._record_bucket, time.monotonic()
+        unread_count = MAX_RECORDS_PER_S * (now_s - self.source.drained_time_s)  # That many are the origin's backlog.
+        bucket.capacity = max(bucket.capacity, MAX_RECORD_BURST_COUNT + unread_count)
+        bucket.consume_tokens(now_s, self._uncounted_count)
         self._uncounted_count = 0
-        if self._record_bucket.tokens < 0:
+        if bucket.tokens < 0:
             self._input.discard_waiting_frames(self)
             limit = f"{MAX_RECORDS_PER_S} frames per second after a burst of {MAX_RECORD_BURST_COUNT}"
             raise HttpError(503, "capacity", f"the stream exceeds {limit}")

@@ -19,6 +19,7 @@ from relaytree.model.node_plan import StaleIndexes
 from relaytree.model.refusal import Refusal
 from relaytree.model.reports import NodeReport
 from relaytree.model.sizing import compute_envelope
+from relaytree.node.ingest.body_poller import BodyPoller
 from relaytree.node.ingest.channel_input import PUBLISHER_IDLE_TIMEOUT_S, ChannelInput, Publisher, Role
 from relaytree.node.ingest.hls_numbering import Program
 from relaytree.node.ingest.input_monitor import InputMonitor
@@ -38,6 +39,7 @@ from relaytree.node.interface import DataPlane, FrameSource
 from relaytree.node.requests import get_unready_reason, resolve_channel
 from relaytree.node.timing import CHECK_INTERVAL_S
 from relaytree.runtime.http import HANDLER_ERRORS, HttpError, create_json_response, describe_error, read_token
+from relaytree.runtime.input_limits import LIMITS_KEY
 from relaytree.runtime.request_bodies import feed_request_body
 from relaytree.runtime.tasks import start_task
 
@@ -52,7 +54,7 @@ class Sender(NamedTuple):
     protocol: str
     address: str | None
     token: str | None  # None: the input URL permits its address.
-    start_time_s: float  # When it connected, on the monotonic clock.
+    source: FrameSource  # Its `start_time_s` is when the sender connected.
 
 
 class PublishingService:
@@ -69,6 +71,7 @@ class PublishingService:
         self._table_versions: dict[int, TableVersions] = {}
         self._first_parts: dict[tuple[int, Role], tuple[int, TransportStreamSegmenter]] = {}  # With the body's size.
         self._partial_uploads, self._segment_timer = PartialUploads(), SegmentTimer(data_plane)
+        self._poller = BodyPoller(data_plane)
         self._timers: dict[int, asyncio.TimerHandle] = {}
         data_plane.plan.stale_index_callbacks.append(self._discard_channels)
         data_plane.plan.directory_callbacks.append(self._update_idle_inputs)
@@ -141,27 +144,35 @@ class PublishingService:
             raise HttpError(411, "length_required", "expected Transfer-Encoding: chunked, or a Content-Length")
         if request.content.at_eof():
             return create_json_response({"frame_count": 0, "last_sequence": None})
-        serve_body = partial(self._serve_body, request, channel, role, is_transport_stream)
+        source = FrameSource(_read_earliest_request_time_s(request))
+        serve_body = partial(self._serve_body, request, channel, role, is_transport_stream, source)
         if (offset := parse_range_start(request)) is None:
-            return await serve_body(partial(feed_request_body, request))
+            with self._poller.poll_connection(request.get_extra_info(LIMITS_KEY), source):
+                return await serve_body(partial(feed_request_body, request))
         target = channel, request.raw_path, request.headers.get(hdrs.AUTHORIZATION)
         await self._partial_uploads.append_body(target, offset, request.content.readany, serve_body)
         return create_json_response({})
 
     async def _serve_body(
-        self, request: web.Request, channel: int, role: Role, is_transport_stream: bool, feed_body: FeedBody
+        self,
+        request: web.Request,
+        channel: int,
+        role: Role,
+        is_transport_stream: bool,
+        source: FrameSource,
+        feed_body: FeedBody,
     ) -> web.Response:
         token = read_token(request.headers.get(hdrs.AUTHORIZATION, ""), request.rel_url)
-        sender = Sender("http", request.remote, token, _read_earliest_request_time_s(request))
+        sender = Sender("http", request.remote, token, source)
         segmenter = self._select_segmenter(request, channel, role) if is_transport_stream else None
-        source = await self._serve_publisher(channel, role, sender, segmenter, feed_body)
+        await self._serve_publisher(channel, role, sender, segmenter, feed_body)
         while source.waiting_count:
             await asyncio.sleep(CHECK_INTERVAL_S)
         return create_json_response({"frame_count": source.numbered_count, "last_sequence": source.last_sequence})
 
     async def _serve_publisher(
         self, channel: int, role: Role, sender: Sender, segmenter: TransportStreamSegmenter | None, feed_body: FeedBody
-    ) -> FrameSource:
+    ) -> None:
         """Without `segmenter`, the body consists of records."""
         plan = self._data_plane.plan
         if channel not in self._inputs:
@@ -170,7 +181,7 @@ class PublishingService:
         descriptor = self._initial_descriptors.select_descriptor(channel, definition, plan.get_descriptor(channel))
         meter = StreamMeter(definition, descriptor)
         publication = Publication(channel_input, role, meter, is_transport_stream=segmenter is not None)
-        publication.source.start_time_s = sender.start_time_s
+        publication.source = sender.source
         self._abort_replacement(channel, role, _create_replaced_error(definition.name))
         self._replacements[channel, role], replaced = publication, self.publications.get((channel, role))
         publication.first_frame_callback = partial(self._start_publication, channel, role)
@@ -209,7 +220,6 @@ class PublishingService:
                     if channel_input.is_published(publication):
                         channel_input.end_stream()
                 self._update_input(channel)
-        return publication.source
 
     def _select_segmenter(self, request: web.Request, channel: int, role: Role) -> TransportStreamSegmenter:
         """The first part of a partial upload has no Content-Range, but the tables and the parameter sets."""

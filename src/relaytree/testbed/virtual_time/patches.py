@@ -6,6 +6,7 @@ They replace functions of the standard library, so that the product runs unchang
 import asyncio.sslproto
 import contextlib
 import errno
+import fcntl
 import gc
 import logging
 import os
@@ -15,6 +16,7 @@ import select
 import socket
 import sqlite3
 import sys
+import termios
 import time
 from collections.abc import AsyncIterator, Callable
 from concurrent.futures import Future, ThreadPoolExecutor
@@ -105,6 +107,10 @@ def _patch_sockets(network: Network) -> None:
     def refuse_pipe(_flags: int) -> NoReturn:
         raise OSError(errno.ENOSYS, "virtual sockets cannot splice")
 
+    def count_unread_bytes(descriptor: int, request: int, result: Any) -> None:
+        assert request == termios.FIONREAD
+        result[0] = files[descriptor].count_unread_bytes()
+
     VirtualSocket.network, files = network, network.scheduler.files
     _set_attributes(
         socket,
@@ -117,6 +123,8 @@ def _patch_sockets(network: Network) -> None:
     )
     _set_attributes(select, epoll=VirtualEpoll)
     _set_attributes(os, writev=lambda descriptor, buffers: files[descriptor].sendmsg(buffers), pipe2=refuse_pipe)
+    _set_attributes(os, readv=lambda descriptor, buffers: files[descriptor].recv_into(*buffers))
+    _set_attributes(fcntl, ioctl=count_unread_bytes)
     if sys.version_info < (3, 11, 8) or (3, 12) <= sys.version_info < (3, 12, 2):
         # This method is missing or raises TypeError for a TLS session inside another. uvloop does not use it.
         transport_class: Any = asyncio.sslproto._SSLProtocolTransport

@@ -38,7 +38,7 @@ class VirtualSocket:
         self._process = process or scheduler.current_process
         self._descriptor = next(scheduler.descriptors)
         scheduler.files[self._descriptor], self._process.open_files[self] = self, None
-        self.epoll: VirtualEpoll | None = None
+        self.epolls: dict[VirtualEpoll, int] = {}  # With their event masks.
         self.is_at_end = False
         self._peer: VirtualSocket | None = None
         self._output: Flow  # Set by `connect`, or for an accepted socket.
@@ -98,6 +98,8 @@ class VirtualSocket:
             return self._encode_tcp_info().ljust(size, b"\0")[:size]
         if (level, option) == (socket.SOL_SOCKET, socket.SO_ERROR):
             return self._error_number
+        if (level, option) == (socket.SOL_SOCKET, socket.SO_RCVBUF):
+            return 2 * RECEIVE_BUFFER_BYTES  # As in Linux, the window is half of it.
         is_congestion_control = (level, option) == (socket.IPPROTO_TCP, socket.TCP_CONGESTION)
         return self._options.get((level, option), b"cubic" if is_congestion_control else 0)
 
@@ -181,6 +183,13 @@ class VirtualSocket:
         else:
             self.shutdown(socket.SHUT_WR)
 
+    def count_unread_bytes(self) -> int:
+        return sum(map(len, self._unread_parts))
+
+    def get_epoll_events(self) -> int:
+        has_hung_up = self.is_at_end or bool(self._error_number)
+        return select.EPOLLIN * self.is_readable() | select.EPOLLRDHUP * has_hung_up
+
     def is_readable(self) -> bool:
         return bool(self._unread_parts or self.is_at_end or self._passed_sockets or self._error_number)
 
@@ -235,10 +244,10 @@ class VirtualSocket:
     def _notify_process(self) -> None:
         if self._descriptor < 0:
             return
-        if self.epoll is None:
+        if not self.epolls:
             self._process.notify_change(self._descriptor)
-        else:
-            self.epoll.notify_change(self)
+        for epoll in self.epolls:
+            epoll.notify_change(self)
 
     def _send_reset(self) -> None:
         assert self._peer is not None
@@ -287,40 +296,47 @@ class VirtualSocket:
 
 
 class VirtualEpoll:
-    """Reports readable sockets only, which is enough for links without TLS."""
+    """Reports readable sockets and epoll instances only, which is enough for publishers and links without TLS."""
 
     def __init__(self) -> None:
         scheduler = VirtualSocket.network.scheduler
         self._files, self._process = scheduler.files, scheduler.current_process
         self._descriptor = next(scheduler.descriptors)
         self._files[self._descriptor] = self
-        self._changed_sockets: dict[VirtualSocket, None] = {}
+        self.epolls: dict[VirtualEpoll, int] = {}  # Those that watch this one.
+        self._changed_files: dict[VirtualSocket | VirtualEpoll, None] = {}
 
     def fileno(self) -> int:
         return self._descriptor
 
-    def register(self, descriptor: int, _event_mask: int) -> None:
-        self._files[descriptor].epoll = self
+    def register(self, descriptor: int, event_mask: int) -> None:
+        self._files[descriptor].epolls[self] = event_mask
         self.notify_change(self._files[descriptor])
 
     def unregister(self, descriptor: int) -> None:
-        self._files[descriptor].epoll = None
-        self._changed_sockets.pop(self._files[descriptor], None)
+        self._files[descriptor].epolls.pop(self, None)
+        self._changed_files.pop(self._files[descriptor], None)
 
-    def poll(self, _timeout_s: float) -> list[tuple[int, int]]:
+    def poll(self, _timeout_s: float, max_count: int | None = None) -> list[tuple[int, int]]:
         self.get_ready_events()
-        return [
-            (readable_socket.fileno(), select.EPOLLIN | select.EPOLLRDHUP * readable_socket.is_at_end)
-            for readable_socket in self._changed_sockets
-        ]
+        return [(file.fileno(), self._get_events(file)) for file in self._changed_files][:max_count]
 
     def close(self) -> None:
         del self._files[self._descriptor]
 
-    def notify_change(self, changed_socket: VirtualSocket) -> None:
-        self._changed_sockets[changed_socket] = None
-        self._process.notify_change(self._descriptor)
+    def notify_change(self, changed_file: "VirtualSocket | VirtualEpoll") -> None:
+        self._changed_files[changed_file] = None
+        if not self.epolls:
+            self._process.notify_change(self._descriptor)
+        for epoll in self.epolls:
+            epoll.notify_change(self)
 
     def get_ready_events(self) -> int:
-        self._changed_sockets = dict.fromkeys(filter(VirtualSocket.is_readable, self._changed_sockets))
-        return EVENT_READ if self._changed_sockets else 0
+        self._changed_files = dict.fromkeys(filter(self._get_events, self._changed_files))
+        return EVENT_READ if self._changed_files else 0
+
+    def get_epoll_events(self) -> int:
+        return select.EPOLLIN if self.get_ready_events() else 0
+
+    def _get_events(self, file: "VirtualSocket | VirtualEpoll") -> int:
+        return file.get_epoll_events() & file.epolls[self]

@@ -26,7 +26,7 @@ from relaytree.node.core.forwarding.pacing import (
 )
 from relaytree.node.core.forwarding.stale_frames import MAX_LIVE_LATENESS_S, MIN_SILENCE_S
 from relaytree.node.core.origin.frame_batch import FrameBatch
-from relaytree.node.core.origin.steady_kernel import StreamState, admit_steady_frame, record_arrival
+from relaytree.node.core.origin.steady_kernel import BACKDATING_DURATION_S, StreamState, admit_steady_frame
 from relaytree.node.core.state import Channel, NodeState
 from relaytree.node.core.wire import (
     EXCESS_WATERMARK,
@@ -43,8 +43,6 @@ from relaytree.node.timing import KEEPALIVE_INTERVAL_S, MAX_LATE_DURATION_S, REC
 
 # The usual variation of a publisher's delay.
 PUBLISHER_JITTER_S = 0.1
-# After a stall of the origin: how long the frames that waited in the publisher's socket are backdated.
-BACKDATING_DURATION_S = 0.25
 # Edges count their timeouts from origin times, so the error of a shorter stall must fit the timeouts' slack.
 MIN_BACKDATED_STALL_S = 0.15
 PEAK_BURST_BYTES = 4 * MAX_FRAME_MESSAGE_SIZE
@@ -80,7 +78,8 @@ class _Stream(StreamState):
 
     def __post_init__(self) -> None:
         self.slot, self.state_address = self.channel.buffer.slot, self.address
-        self.frame_time_s = self.first_child_deadline_s = -math.inf
+        self.frame_time_s = self.first_child_deadline_s = self.source_start_time_s = -math.inf
+        self.backlog_end_s = self.unread_end_s = -math.inf
         self.envelope_address = self.pacer.envelope_address
 
 
@@ -90,15 +89,6 @@ def _is_awaiting_child(stream: _Stream, now_s: float) -> bool:
 
 def _is_takeover_recent(stream: _Stream, now_s: float) -> bool:
     return now_s < stream.source.takeover_time_s + RECOVERY_BOUND_S / 2
-
-
-def _estimate_socket_wait_s(stream: _Stream, source: FrameSource, now_s: float) -> float:
-    """Return how long a frame waited for a stalled origin. Without this, edges would take a stale backlog for live."""
-    if now_s < stream.backdating_end_s:
-        stream.frame_time_s = min(now_s, max(stream.frame_time_s + stream.frame_interval_s, source.start_time_s))
-        return max(0.0, now_s - stream.frame_time_s - PUBLISHER_JITTER_S / 2)
-    record_arrival(stream, now_s)
-    return 0.0
 
 
 def _expect_burst(stream: _Stream, stall_s: float, resume_time_s: float) -> None:
@@ -271,23 +261,23 @@ class Origin:
         self, index: int, payload: Buffer, flags: int, origin_time_us: int, source: FrameSource | None
     ) -> int | Refusal:
         stream, now_s, size = self._get_stream(index), self._node.clock(), FRAME_HEADER_SIZE + len(payload)
-        is_next = source is stream.source and index not in self._paced_streams
-        if is_next and (sequence := self._publish_steady_frame(index, stream, payload, flags, origin_time_us, now_s)):
+        if source is not None and source is not stream.source:
+            self._change_source(stream, source, size, now_s)
+        if sequence := self._publish_steady_frame(index, stream, payload, flags, origin_time_us, now_s):
             return sequence
         self.batch.forward_frames()
-        channel, pacer = stream.channel, stream.pacer
-        frame = WaitingFrame(payload, flags, source or stream.source, now_s, origin_time_us)
-        if (refusal := self._police_peak_rate(stream, frame.source, size, now_s)) is not None:
+        channel, pacer, wait_s = stream.channel, stream.pacer, stream.wait_s
+        if (refusal := self._police_peak_rate(stream, size, now_s)) is not None:
             return refusal
         if not self._advance_watermark(channel):
             return Refusal("unreachable", f"the sequence numbers of epoch {self._node.plan.epoch} are exhausted")
         if channel.children.waiting_downstreams:  # They wait for a higher watermark.
             self._node.mark_changed(channel)
         sequence = channel.buffer.last_sequence + len(pacer.frames) + 1
-        wait_s = _estimate_socket_wait_s(stream, frame.source, now_s)
-        frame.arrival_time_s = min(now_s - wait_s, frame.source.arrival_time_s)
-        frame.origin_time_us = max(0, origin_time_us - int(wait_s * 1e6))
-        if wait_s > REPLAY_DURATION_S:  # Resuming viewers would otherwise request a replay of the whole stall.
+        arrival_time_s = min(now_s - wait_s, stream.source.arrival_time_s)
+        frame = WaitingFrame(payload, flags, stream.source, arrival_time_s, max(0, origin_time_us - int(wait_s * 1e6)))
+        if wait_s > REPLAY_DURATION_S and now_s < stream.backdating_end_s:
+            # Resuming viewers would otherwise request a replay of the whole stall.
             self._withhold_waiting_frames(stream)
             channel.buffer.abandon_frames_before(sequence + 1)
             frame.source.record_sequence(sequence)
@@ -346,18 +336,29 @@ class Origin:
     def _publish_steady_frame(
         self, index: int, stream: _Stream, payload: Buffer, flags: int, origin_time_us: int, now_s: float
     ) -> int:
-        """Return the sequence number, or 0 if the frame requires a decision. It reads few of the channel's objects."""
+        """Set `stream.wait_s`. Return the sequence number, or 0 if the frame requires a decision."""
         node, slot, source = self._node, stream.slot, stream.source
         table = node.channel_table
         sequence, watermark = table.last_sequences[slot] + 1, table.watermarks[slot] + 1
-        if (
-            table.steady_sources[slot] != node.plan.index
-            or len(payload) > MAX_FRAME_SIZE_BYTES  # With its stamp.
-            or watermark >> EPOCH_SHIFT > self._get_max_epoch(index)
-            or not admit_steady_frame(stream.state_address, sequence, FRAME_HEADER_SIZE + len(payload), now_s)
+        is_steady = (
+            table.steady_sources[slot] == node.plan.index
+            and index not in self._paced_streams
+            and len(payload) <= MAX_FRAME_SIZE_BYTES  # With its stamp.
+            and watermark >> EPOCH_SHIFT <= self._get_max_epoch(index)
+        )
+        if not admit_steady_frame(
+            stream.state_address,
+            sequence if is_steady else -1,
+            FRAME_HEADER_SIZE + len(payload),
+            now_s,
+            source.drained_time_s,
+            source.is_throttled,
+            source.decoding_time_s,
         ):
             return 0
-        ingest_time_us = round(1e6 * min(now_s, source.arrival_time_s))
+        if wait_s := stream.wait_s:
+            origin_time_us = max(0, origin_time_us - int(wait_s * 1e6))
+        ingest_time_us = round(1e6 * min(now_s - wait_s, source.arrival_time_s))
         header = encode_frame_header(index, watermark, flags, sequence, origin_time_us, len(payload), ingest_time_us)
         self.batch.messages.append(message := node.environment.join_frame(header, payload))
         _record_frame(stream.channel, source, sequence, message, flags)
@@ -365,13 +366,17 @@ class Origin:
             self.batch.forward_frames()
         return sequence
 
-    def _police_peak_rate(self, stream: _Stream, source: FrameSource, size: int, now_s: float) -> Refusal | None:
+    def _change_source(self, stream: _Stream, source: FrameSource, size: int, now_s: float) -> None:
+        """Whatever its predecessor has sent, a publisher may begin with a retained GOP."""
+        stream.source, stream.source_start_time_s = source, source.start_time_s
+        stream.decoding_time_s, stream.backlog_end_s = math.nan, -math.inf
+        bucket, envelope = stream.peak_bucket, self._node.plan.get_envelope(stream.channel.index)
+        allowance_bytes = size + envelope.burst_bytes + envelope.rate_kbps * 125 * REPLAY_DURATION_S
+        bucket.tokens = min(max(bucket.refill_tokens(now_s), allowance_bytes), stream.peak_burst_bytes)
+
+    def _police_peak_rate(self, stream: _Stream, size: int, now_s: float) -> Refusal | None:
         bucket, get_envelope = stream.peak_bucket, self._node.plan.get_envelope
         bucket.refill_tokens(now_s)
-        if source is not stream.source:  # Whatever its predecessor has sent, it may begin with a retained GOP.
-            stream.source, envelope = source, get_envelope(stream.channel.index)
-            allowance_bytes = size + envelope.burst_bytes + envelope.rate_kbps * 125 * REPLAY_DURATION_S
-            bucket.tokens = min(max(bucket.tokens, allowance_bytes), bucket.capacity)
         if bucket.tokens < size:
             rate_kbps, limit_kbps = get_envelope(stream.channel.index).rate_kbps, bucket.rate / 125
             message = f"the stream exceeds {limit_kbps:.0f} kbit/s; its envelope has {rate_kbps:.0f} kbit/s"
@@ -459,8 +464,8 @@ class Origin:
 
     def send_keepalive(self, channel: Channel, is_idle: bool = True) -> None:
         stream, now_s = self._streams[channel.index], self._node.clock()
-        if is_idle and now_s < stream.backdating_end_s:  # Older frames may wait in the publisher's socket.
-            self._node.channel_deadlines_s[channel] = stream.backdating_end_s
+        if is_idle and now_s < (end_s := max(stream.backdating_end_s, stream.unread_end_s)):
+            self._node.channel_deadlines_s[channel] = end_s  # Older frames may wait in the publisher's socket.
         elif self._is_assigned(channel.index) and self._advance_watermark(channel):
             channel.stream.record_keepalive(channel.watermark, int(1000 * now_s))
             keepalive, deadline_s = frames.create_keepalive(channel), self._compute_failover_deadline_s(stream)
@@ -545,5 +550,6 @@ class Origin:
         stream.pacer.set_descriptor(plan.get_descriptor(index), plan.directory.channels[index].fps, now_s)
         declared_kbps = compute_declared_descriptor(plan.directory.channels[index]).mean_kbps
         max_kbps = max(plan.directory.nodes[plan.index].egress_mbps * 1000, PEAK_RATE_FACTOR * declared_kbps)
-        burst_bytes = min(MAX_FRAME_MESSAGE_SIZE + max_kbps * 125 * REPLAY_DURATION_S, PEAK_BURST_BYTES)
-        stream.peak_bucket.set_rate(now_s, min(rate * PEAK_RATE_FACTOR, max_kbps * 125), burst_bytes)
+        stream.peak_burst_bytes = min(MAX_FRAME_MESSAGE_SIZE + max_kbps * 125 * REPLAY_DURATION_S, PEAK_BURST_BYTES)
+        # Only a frame refills the bucket, because its capacity depends on how long that frame was left unread.
+        stream.peak_bucket.rate = min(rate * PEAK_RATE_FACTOR, max_kbps * 125)

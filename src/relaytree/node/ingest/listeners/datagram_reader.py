@@ -40,6 +40,8 @@ class SocketInput(ctypes.Structure):
         *((name, ctypes.c_int64) for name in ("descriptor", "is_rtp", "order_address", "buffer_address")),
         *((name, ctypes.c_int64) for name in ("session", "is_locked", "synchronization_source", "rejected_count")),
         ("arrival_time_s", ctypes.c_double),
+        # Of the latest poll that has emptied the socket, and the same before the present poll.
+        *((name, ctypes.c_double) for name in ("drained_time_s", "previous_drained_time_s")),
         ("sender", ctypes.c_int64 * 3),  # Its `sockaddr`.
     )
 
@@ -99,12 +101,15 @@ def _read_sockets(addresses: Any, headers: Any, names: Any, slots: Any, now_s: f
         state = view_memory(addresses[index], 1, _SOCKET_INPUT)[0]
         order, buffer = datagram_order.get_order(state.order_address), picture_buffer.get_buffer(state.buffer_address)
         max_rejected_count = state.rejected_count + _MAX_REJECTED_COUNT
+        state.previous_drained_time_s = state.drained_time_s
         for _ in range(_MAX_BATCH_COUNT):
             count = native.recvmmsg(state.descriptor, headers.ctypes.data, _BATCH_COUNT, _READ_FLAGS, 0)
             for slot in range(count):
                 datagram = slots[slot, : headers[slot, _LENGTH]]
                 state.rejected_count += not _receive_datagram(state, order, buffer, datagram, names[slot], now_s)
                 headers[slot, _NAME_LENGTH], names[slot, 2] = _NAME_SIZE, 0  # An IPv4 address is shorter.
+            if count < _BATCH_COUNT:
+                state.drained_time_s = now_s
             if count < _BATCH_COUNT or buffer.size >= MAX_POLL_BYTES or state.rejected_count > max_rejected_count:
                 break
         datagram_order.skip_expired_gaps(order, buffer, now_s)

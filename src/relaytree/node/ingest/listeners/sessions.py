@@ -18,13 +18,14 @@ class Session:
     """`task` ends when the publisher is rejected or replaced, or after `end_stream`."""
 
     def __init__(self, publishing: PublishingService, channel_name: str, role: Role, sender: Sender) -> None:
-        self._chunks = deque[bytes]()
+        self._chunks, self._source = deque[tuple[bytes, float]](), sender.source
         self._is_ended = False
         self._receiver: tuple[Callable[[bytes], bool], asyncio.Future[bool]] | None = None
         self.task = start_task(self._publish_stream(publishing, channel_name, role, sender))
 
-    def push_chunk(self, chunk: bytes) -> None:
-        self._chunks.append(chunk)
+    def push_chunk(self, chunk: bytes, drained_time_s: float) -> None:
+        """`drained_time_s` is the latest earlier poll that has left no input of the sender unread."""
+        self._chunks.append((chunk, drained_time_s))
         self._deliver_chunks()
 
     def end_stream(self) -> None:
@@ -37,7 +38,8 @@ class Session:
         receive_chunk, result = self._receiver
         try:
             while self._chunks:
-                if not receive_chunk(self._chunks.popleft()):
+                chunk, self._source.drained_time_s = self._chunks.popleft()
+                if not receive_chunk(chunk):
                     result.set_result(True)
                     return
         except Exception as error:  # The task raises it.

@@ -12,7 +12,7 @@ from relaytree.model.errors import InputError
 from relaytree.model.input_urls import InputUrl
 from relaytree.node.ingest.channel_input import Role
 from relaytree.node.ingest.input_monitor import MonitoredInput
-from relaytree.node.ingest.listeners.libsrt import Option, load_library
+from relaytree.node.ingest.listeners.libsrt import MAX_MESSAGE_SIZE, Option, load_library
 from relaytree.node.ingest.listeners.picture_buffer import (
     MAX_POLL_BYTES,
     PictureBuffer,
@@ -22,6 +22,7 @@ from relaytree.node.ingest.listeners.picture_buffer import (
 from relaytree.node.ingest.listeners.sessions import Session, log_rejection
 from relaytree.node.ingest.listeners.udp_sockets import decode_socket_address, open_udp_socket, restrict_sender
 from relaytree.node.ingest.publishing import PublishingService, Sender, parse_role
+from relaytree.node.interface import FrameSource
 from relaytree.runtime.authorization import Permission
 from relaytree.runtime.http import HANDLER_ERRORS, HttpError, describe_error
 
@@ -63,6 +64,7 @@ class _Connection:
     def __init__(self, srt_socket: int, session: Session, monitored: MonitoredInput) -> None:
         self._library, self._socket, self._session = load_library(), srt_socket, session
         self._buffer, self._drop_count = PictureBuffer(), 0
+        self._drained_time_s = time.monotonic()  # Of the latest poll that has read all messages that were due.
         self.is_draining = False  # The caller has closed, and its last messages are not due yet.
         self._tracking = monitored.track_counts(self._get_counts)
         self._tracking.__enter__()
@@ -77,6 +79,8 @@ class _Connection:
             self.is_draining |= is_closed
             is_ended = is_closed and not self._library.has_unread_messages(self._socket)
         self._push_messages(size, now_s)
+        if size + MAX_MESSAGE_SIZE <= MAX_POLL_BYTES:
+            self._drained_time_s = now_s
         if is_ended:
             self._push_messages(0, math.inf)
         return not is_ended
@@ -88,7 +92,7 @@ class _Connection:
 
     def _push_messages(self, size: int, now_s: float) -> None:
         if chunk_size := append_and_select_chunk(self._buffer.address, _messages[:size], now_s):
-            self._session.push_chunk(self._buffer.data[:chunk_size].tobytes())
+            self._session.push_chunk(self._buffer.data[:chunk_size].tobytes(), self._drained_time_s)
 
     def _get_counts(self) -> dict[str, int]:
         self._drop_count = max(self._drop_count, self._library.read_drop_count(self._socket))
@@ -124,7 +128,7 @@ class SrtListener:
         if (caller := self._library.accept_caller(self._socket)) is not None:
             srt_socket, address, stream_id = caller
             token, role = parse_stream_id(stream_id, self._channel_name)
-            sender = Sender("srt", _format_address(address), token, now_s)
+            sender = Sender("srt", _format_address(address), token, FrameSource(now_s))
             session = Session(self._publishing, self._channel_name, role, sender)
             monitored = self._publishing.monitor.get_input(self._channel, role)
             self._connections.append(_Connection(srt_socket, session, monitored))

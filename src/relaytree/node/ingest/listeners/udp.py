@@ -20,6 +20,7 @@ from relaytree.node.ingest.listeners.udp_sockets import (
     restrict_sender,
 )
 from relaytree.node.ingest.publishing import PublishingService, Sender
+from relaytree.node.interface import FrameSource
 
 # A sender cannot be told of a rejection. Its datagrams are discarded for this long, and then start a new publisher.
 REJECTION_PAUSE_S = 1.0
@@ -34,6 +35,7 @@ class UdpListener:
         self.state = SocketInput(
             self._socket.fileno(), url.protocol == "rtp", self._order.address, self._buffer.address
         )
+        self.state.drained_time_s = time.monotonic()
         self._session: Session | None = None
         self._session_number = self._locked_number = UNLOCKED
         self._idle_timer: asyncio.TimerHandle | None = None
@@ -73,7 +75,7 @@ class UdpListener:
         if session_number != self._locked_number:
             self._change_lock(session_number)
         if chunk_size and (session := self._session or self._start_session()) is not None:
-            session.push_chunk(self._buffer.data[:chunk_size].tobytes())
+            session.push_chunk(self._buffer.data[:chunk_size].tobytes(), self.state.previous_drained_time_s)
 
     def close(self) -> None:
         self._socket.close()
@@ -101,7 +103,7 @@ class UdpListener:
         if now_s < self._restart_time_s or not self._publishing.can_start_publisher(self._channel_name, is_new):
             return None
         address, port = decode_socket_address(bytes(self.state.sender))
-        sender = Sender(self._url.protocol, join_address(str(address), port), None, now_s)
+        sender = Sender(self._url.protocol, join_address(str(address), port), None, FrameSource(now_s))
         self._session = Session(self._publishing, self._channel_name, "main", sender)
         self._session.task.add_done_callback(self._handle_session_end)
         return self._session
