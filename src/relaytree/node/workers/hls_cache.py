@@ -199,7 +199,7 @@ class HlsCache:
 
     def _receive_resource(self, command: hls_messages.Resource) -> None:
         start_time_s, memory = time.monotonic(), self._frame_memory
-        chunks = [item if isinstance(item, bytes) else memory[item[0] : item[0] + item[1]] for item in command.body]
+        chunks = [memory[item[0] : item[0] + item[1]] if isinstance(item, tuple) else item for item in command.body]
         data = b"".join((command.head, *chunks))
         size_bytes = len(data) - len(command.head)
         response = _Response(command.head, split_segments(data), size_bytes, command.duration_s, command.segment_index)

@@ -57,7 +57,7 @@ class Resource(_HlsMessage):
     pid: int
     key: ResourceKey
     head: bytes
-    body: list[bytes | tuple[int, int]]  # Bytes, or their offset and size in the `FrameStore`.
+    body: list[memoryview | tuple[int, int]]  # Bytes, or their offset and size in the `FrameStore`.
     next_resource: str = ""  # A GET of this resource of the channel will be answered without a `Fetch`.
     is_cacheable: bool = False
     duration_s: float = 0.0  # Of the media in `body`.

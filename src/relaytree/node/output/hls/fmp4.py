@@ -81,7 +81,7 @@ class Fmp4Converter:
                     return None
                 raise HttpError(404, "not_found", f"the keyframe of initialization section {name} is missing")
             try:
-                muxer = Muxer(keyframe, newest.audio)
+                muxer = Muxer(bytes(keyframe), newest.audio)
             except Exception as error:
                 muxer = _describe_exception(error)
             self._muxers[parameter_hash, newest.audio] = muxer
@@ -96,7 +96,7 @@ def _list_earlier_parts(window: SegmentWindow, segment: Segment, index: int) -> 
         for part in reversed(segment.parts[:index]):
             if part.data is None:
                 return
-            yield part.data
+            yield bytes(part.data)
         if segment.is_discontinuity or (previous := window.get_segment(segment.index - 1)) is None:
             return
         segment, index = previous, len(previous.parts)
@@ -107,8 +107,9 @@ def _convert_part(muxer: Muxer, window: SegmentWindow, segment: Segment, index: 
     """Return None while earlier media that the part needs is pending."""
     part, previous_data = segment.parts[index], b""
     assert part.data is not None
+    part_data = bytes(part.data)
     for data in itertools.islice(_list_earlier_parts(window, segment, index), _MAX_EARLIER_PART_COUNT):
-        if not muxer.needs_earlier_part(part.data, previous_data):
+        if not muxer.needs_earlier_part(part_data, previous_data):
             break
         if data is None:
             return None
@@ -116,7 +117,7 @@ def _convert_part(muxer: Muxer, window: SegmentWindow, segment: Segment, index: 
     time_us = segment.time_us + sum(earlier.duration_us for earlier in segment.parts[:index])
     is_keyframe = segment.is_independent and not index
     number = (segment.index * _MAX_PART_COUNT + index) % (1 << 30) + 1
-    return muxer.create_fragment(part.data, previous_data, time_us, part.duration_us, is_keyframe, number)
+    return muxer.create_fragment(part_data, previous_data, time_us, part.duration_us, is_keyframe, number)
 
 
 def _describe_exception(error: Exception) -> str:

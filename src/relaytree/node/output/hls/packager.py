@@ -62,7 +62,7 @@ Request = PlaylistRequest | MediaRequest | InitializationRequest
 
 
 class Content(NamedTuple):
-    chunks: list[bytes]
+    chunks: list[Buffer]
     duration_s: float = 0.0  # Of the media.
     last_position: tuple[int, int] | None = None  # Of a playlist with parts.
 
@@ -316,7 +316,7 @@ class Packager:
                 continue
             if segment.is_pending or (segment_index == open_index and part_index in (open_part_index, WHOLE_SEGMENT)):
                 return None
-            chunks, duration_us = [], 0
+            chunks, duration_us = list[Buffer](), 0
             parts = segment.parts
             for index in (
                 range(len(parts)) if part_index == WHOLE_SEGMENT else (part_index,) * (part_index < len(parts))
@@ -338,7 +338,11 @@ class Packager:
         if frame[RECORD_OFFSET]:
             self._add_stamped_frame(frame)
         elif self._window is not None:
-            self._window.add_payload(frame, frame[PAYLOAD_OFFSET:])
+            try:
+                self._window.add_payload(frame, frame[PAYLOAD_OFFSET:])
+            except Exception as error:
+                self._discard_windows(error)
+                self._handle_change()
 
     def _add_stamped_frame(self, frame: Buffer) -> None:
         had_window = self._window is not None
@@ -396,7 +400,7 @@ class Packager:
         """A frame keeps a block of the receive arena in memory."""
         self._last_frame = self._last_frame and bytes(self._last_frame[: PAYLOAD_OFFSET + 1])
         if self._window is not None:
-            self._window.copy_open_part()
+            self._window.copy_last_frame()
 
 
 def _is_listed(window: SegmentWindow, segment_index: int, part_index: int) -> bool:

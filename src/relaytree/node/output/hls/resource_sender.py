@@ -5,6 +5,7 @@ import time
 import weakref
 
 from relaytree.model.node_plan import NodePlan
+from relaytree.node.interface import Buffer
 from relaytree.node.io.frame_store import FrameStore
 from relaytree.node.output.hls import playlists, resumption
 from relaytree.node.output.hls.packager import Content, MediaRequest, PlaylistRequest, Request
@@ -32,7 +33,7 @@ class ResourceSender:
     def __init__(self, plan: NodePlan, server: HttpServer) -> None:
         self._plan, self._server = plan, server
         # The latest chunk of each store, the report number of its copy, and its ranges. Workers share them.
-        self._stored_chunks = weakref.WeakKeyDictionary[FrameStore, tuple[bytes, int, list[tuple[int, int]]]]()
+        self._stored_chunks = weakref.WeakKeyDictionary[FrameStore, tuple[Buffer, int, list[tuple[int, int]]]]()
 
     def send_resource(
         self,
@@ -45,7 +46,7 @@ class ResourceSender:
         """Implements `part_subscriptions.SendResource`."""
         if isinstance(content, Exception):
             head, body = self.encode_error(content)
-            worker.queue.add_command(Resource(worker.pid, key, head, [body]))
+            worker.queue.add_command(Resource(worker.pid, key, head, [memoryview(body)]))
             return
         resource, chunks, is_head = Resource(worker.pid, key, b"", [], next_resource), content.chunks, key[2]
         if isinstance(request, PlaylistRequest):
@@ -66,7 +67,7 @@ class ResourceSender:
             if is_head:
                 continue
             if store is None or len(chunk) <= _MAX_INLINE_BYTES:
-                resource.body.append(chunk)
+                resource.body.append(memoryview(chunk))
             else:
                 resource.body += self._store_chunk(store, chunk)
         resource.head = b"%b%d\r\n\r\n" % (_format_head_start(content_type, int(time.time())), size_bytes)
@@ -77,7 +78,7 @@ class ResourceSender:
         headers |= {"Cache-Control": "no-store", "Content-Length": str(len(body))}
         return format_response_head(status, headers, is_persistent), body
 
-    def _store_chunk(self, store: FrameStore, chunk: bytes) -> list[tuple[int, int]]:
+    def _store_chunk(self, store: FrameStore, chunk: Buffer) -> list[tuple[int, int]]:
         stored_chunk, report_number, ranges = self._stored_chunks.get(store) or (None, 0, [])
         if stored_chunk is not chunk or report_number != store.requested_number:
             ranges = []

@@ -15,7 +15,15 @@ from relaytree.model.records import KEYFRAME_FLAG, RECORD_HEADER
 from relaytree.node.ingest.mpegts_keyframes import MAX_KEYFRAME_INTERVAL_S
 from relaytree.node.ingest.mpegts_packets import PACKET_SIZE, read_pid
 from relaytree.node.interface import RECORD_OFFSET, Buffer
-from relaytree.node.stamps import KEYFRAME_START_BYTES, MIN_SEGMENT_COUNT, NO_AUDIO_TRACK, AudioTrack, Stamp
+from relaytree.node.output.hls.part_memory import PartWriter
+from relaytree.node.stamps import (
+    KEYFRAME_START_BYTES,
+    MIN_SEGMENT_COUNT,
+    NO_AUDIO_TRACK,
+    PAYLOAD_OFFSET,
+    AudioTrack,
+    Stamp,
+)
 
 LISTED_TARGET_COUNT = 4  # A playlist lists this many target durations.
 MAX_WINDOW_BYTES = 128 << 20
@@ -28,7 +36,7 @@ _MIN_DURATION_US = 1000
 
 class Part(msgspec.Struct, frozen=True, gc=False):
     duration_us: int
-    data: bytes | None  # None for a gap.
+    data: memoryview | None  # None for a gap.
 
 
 @dataclass(slots=True, eq=False)
@@ -53,7 +61,7 @@ class Segment:
     fragments: dict[int, bytes | str] = field(default_factory=dict)
     part_lines: dict[str, list[str]] = field(default_factory=dict)  # Of playlists, by file extension.
 
-    def add_part(self, duration_us: int, data: bytes | None) -> None:
+    def add_part(self, duration_us: int, data: memoryview | None) -> None:
         self.parts.append(Part(duration_us := max(duration_us, _MIN_DURATION_US), data))
         self.duration_us += duration_us
         self.size_bytes += len(data or b"")
@@ -90,10 +98,10 @@ class SegmentWindow:
         self.target_duration_s, self.part_target_us = stamp.target_duration_s, stamp.part_target_us
         self.has_parts = True  # False while pictures are too rare for the part target duration.
         self.is_closed = False
-        self._chunks: list[Buffer] | None = None  # Of the open part; None if it is a gap.
+        self._writer = PartWriter()
+        self._has_open_part = False  # Otherwise that part is a gap.
         self._is_decodable = False  # No frame has been lost since a keyframe.
-        self._open_size_bytes = 0
-        self._first_frame = self._last_frame = frame  # Of the open part.
+        self._last_frame = frame  # Of the open part, which begins with the latest stamped frame.
         self._start_segment(frame, payload, stamp)
         self.segments[-1].audio = stamp.audio or NO_AUDIO_TRACK
 
@@ -129,21 +137,18 @@ class SegmentWindow:
 
     def add_payload(self, frame: Buffer, payload: Buffer) -> None:
         """Add a frame without a stamp."""
-        if self._chunks is not None:
-            self._chunks.append(payload)
+        if self._has_open_part:
             self._last_frame = frame
-            self._open_size_bytes += len(payload)
-            if self._open_size_bytes > _MAX_PART_BYTES:
+            if self._writer.add_data(payload) > _MAX_PART_BYTES:
                 self.discard_open_part()
 
-    def copy_open_part(self) -> None:
-        """Call this if the open part may outlive the replay buffer, whose memory its frames refer to."""
-        if self._chunks is not None:
-            self._chunks = [bytes(chunk) for chunk in self._chunks]
-            self._first_frame, self._last_frame = bytes(self._first_frame), bytes(self._last_frame)
+    def copy_last_frame(self) -> None:
+        """Call this if the open part may outlive the replay buffer, whose memory its last frame refers to."""
+        self._last_frame = bytes(self._last_frame[:PAYLOAD_OFFSET])
 
     def discard_open_part(self) -> None:
-        self._chunks, self._first_frame, self._last_frame, self._is_decodable = None, b"", b"", False
+        self._has_open_part, self._last_frame, self._is_decodable = False, b"", False
+        self._writer.discard_part()
 
     def can_continue(self, stamp: Stamp) -> bool:
         """Return whether a playlist can list the part of `stamp` after the present ones."""
@@ -161,7 +166,7 @@ class SegmentWindow:
         segment_index, part_index = segment.index, len(segment.parts)
         is_next = (stamp.segment_index, stamp.part_index) in ((segment_index, part_index + 1), (segment_index + 1, 0))
         is_continuous = stamp.discontinuity_index == segment.discontinuity_index
-        was_decodable, has_open_part = self._is_decodable, self._chunks is not None
+        was_decodable, has_open_part = self._is_decodable, self._has_open_part
         duration_us = stamp.time_us - segment.time_us - segment.duration_us
         if has_open_part and is_next and is_continuous and duration_us <= 1e6 * MAX_KEYFRAME_INTERVAL_S:
             self._close_part(duration_us)
@@ -177,7 +182,7 @@ class SegmentWindow:
         if not stamp.part_index:
             self._start_segment(frame, payload, stamp, was_decodable and is_next)
         elif was_decodable and is_next:
-            self._start_part(frame, [payload])
+            self._start_part(frame, payload)
         else:
             self.segments[-1].add_gaps(stamp.time_us, stamp.part_index - len(self.segments[-1].parts))
         self.segments[-1].audio = stamp.audio or self.segments[-1].audio
@@ -191,7 +196,7 @@ class SegmentWindow:
         if self.is_closed:
             self.segments[-1].is_end_recent = False
             return
-        if self._chunks is not None:
+        if self._has_open_part:
             self._close_part(self._estimate_open_duration_us())
         self.is_closed = self.segments[-1].is_last = True
         self.segments[-1].is_interrupted = silence_s > self.target_duration_s
@@ -216,14 +221,13 @@ class SegmentWindow:
 
     def _estimate_open_duration_us(self) -> int:
         """No stamp gives the end of the last part before a discontinuity. Every edge derives it from the same times."""
-        duration_us = _read_origin_time_us(self._last_frame) - _read_origin_time_us(self._first_frame)
+        duration_us = _read_origin_time_us(self._last_frame) - self._stamp_time_us
         return min(max(duration_us, self.part_target_us // 10), self.part_target_us)
 
     def _close_part(self, duration_us: int) -> None:
-        assert self._chunks is not None
         segment = self.segments[-1]
-        segment.add_part(duration_us, b"".join(self._chunks))
-        self._chunks, self._first_frame, self._last_frame = None, b"", b""
+        segment.add_part(duration_us, self._writer.take_part())
+        self._has_open_part, self._last_frame = False, b""
         # Only the listed segments count, so that one freeze of the source changes nothing, and edges agree.
         excess_us, max_part_duration_us = 0, 2 * self.part_target_us
         for listed in reversed(self.segments):
@@ -281,13 +285,14 @@ class SegmentWindow:
         self.segments.append(segment)
         if is_keyframe:
             segment.keyframe_start = bytes(payload[:KEYFRAME_START_BYTES])
-            self._start_part(frame, [payload])
+            self._start_part(frame, payload)
         elif is_decodable:
-            self._start_part(frame, [extract_tables(segment.keyframe_start), payload])
+            self._writer.add_data(extract_tables(segment.keyframe_start))
+            self._start_part(frame, payload)
 
-    def _start_part(self, frame: Buffer, chunks: list[Buffer]) -> None:
-        self._chunks, self._open_size_bytes, self._is_decodable = chunks, 0, True
-        self._first_frame = self._last_frame = frame
+    def _start_part(self, frame: Buffer, payload: Buffer) -> None:
+        self._has_open_part, self._last_frame, self._is_decodable = True, frame, True
+        self._writer.add_data(payload)
 
     def _remove_old_segments(self) -> None:
         """A playlist begins at a keyframe, unless keyframes are too rare.
