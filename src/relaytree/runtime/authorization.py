@@ -1,5 +1,6 @@
 """What the holder of a token may do."""
 
+import functools
 import time
 from collections.abc import Callable, Mapping, Sequence
 from typing import NamedTuple
@@ -58,18 +59,22 @@ class Authorizer:
         if credentials is None:
             raise UnknownCredentialsError
         for credential in credentials or self._initial_credentials:
-            if not is_valid(credential):
-                continue
             if credential.kind == "key":
-                keys[credential.value] = credential
-            elif credential.value == token_hash:
-                return Permission(credential.kind, credential.encode_id())
+                if is_valid(credential):
+                    keys[credential.value] = credential
+            elif credential.value == token_hash and is_valid(credential):
+                return _create_permission(credential, credential.kind)
         if not keys or token.count(".") != 2:
             raise UnknownTokenError("the token is unknown")
         claims, public_key = verify_signed_token(token, keys)
         return Permission(
             claims.role, keys[public_key].encode_id(), claims.channel, claims.viewers, claims.is_srt_only()
         )
+
+
+@functools.lru_cache(maxsize=16)
+def _create_permission(credential: Credential, role: TokenRole) -> Permission:
+    return Permission(role, credential.encode_id())
 
 
 def list_initial_credentials(token_roles: Mapping[str, TokenRole]) -> tuple[Credential, ...]:

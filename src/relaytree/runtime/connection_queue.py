@@ -3,8 +3,8 @@
 In the kernel's backlog, a valid connection could only wait behind all earlier ones.
 """
 
+import asyncio
 import resource
-import socket
 import time
 from collections import OrderedDict
 from collections.abc import Callable
@@ -26,7 +26,7 @@ _MAX_EARNED_COUNT = 4096
 
 
 class AcceptedConnection(NamedTuple):
-    socket: socket.socket
+    socket: Any  # A `socket.SocketType`, or its subclass.
     address: Any
     arrival_time_s: float
 
@@ -92,6 +92,14 @@ class ConnectionQueue:
         client.recent[connection], self._connections[connection] = None, client
         self._use_credit(client)
         self._update_client(client)
+
+    def refund_connections(self, address: Any, connection_count: int) -> None:
+        """Like `refund_connection`, but `start_connection` is called only in a later iteration of the loop."""
+        if not self._clients:
+            self._budget.record_work(-connection_count * self._duration_s)
+            return
+        for _ in range(connection_count):
+            asyncio.get_running_loop().call_soon(self.refund_connection, address)
 
     def refund_connection(self, address: Any) -> None:
         """A connection from `address` has authenticated. Its charge pays for the next one of the same client."""

@@ -1,6 +1,7 @@
 """Listening TCP sockets."""
 
 import socket
+from typing import Any
 
 from relaytree.model.addresses import split_address
 from relaytree.runtime.resolver import get_address_family
@@ -14,3 +15,9 @@ def create_listener(address: str, backlog: int) -> socket.socket:
     socket_address = min((result[4] for result in results), key=get_address_family)
     family, is_dual_stack = get_address_family(socket_address), socket_address[0] == DUAL_STACK_HOST
     return socket.create_server(socket_address, family=family, backlog=backlog, dualstack_ipv6=is_dual_stack)
+
+
+def accept_connection(listener: socket.socket, family: int) -> tuple[socket.SocketType, Any]:
+    """Like `listener.accept`, whose subclass and enumerations cost more than the system call."""
+    descriptor, address = listener._accept()  # type: ignore[attr-defined]
+    return socket.SocketType(family, socket.SOCK_STREAM, 0, fileno=descriptor), address

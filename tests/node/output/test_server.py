@@ -110,6 +110,7 @@ async def test_each_format_gets_its_own_encoding_of_frames_and_gaps(origin, edge
 
 async def test_frame_that_was_queued_before_a_pause_is_not_written(origin, edge, viewer) -> None:
     async with open_publisher(origin), viewer.subscribe(edge.url, "channel-1") as subscription:
+        origin.data_plane.send_keepalive()  # The frame waits behind it for the next iteration of the loop.
         origin.data_plane.publish_frame(0, b"stale", 0, time.time_ns() // 1000)
         time.sleep(STALL_TIMEOUT_S + 0.1)  # Blocks the event loop, as SIGSTOP does.
         kinds = [record.kind async for record in subscription if record.kind != RecordKind.KEEPALIVE]
@@ -147,6 +148,7 @@ async def test_frame_that_a_pause_interrupts_before_writev_is_not_written(origin
     async with viewer, open_publisher(origin), viewer.subscribe(edge.url, "channel-1") as subscription:
         await subscription.read_records()
         send_time_s = time.monotonic()
+        origin.data_plane.send_keepalive()  # The interpreter writes the frame after it, with `os.writev`.
         origin.data_plane.publish_frame(0, b"stale-payload", 0, time.time_ns() // 1000)
         kind = await anext(record.kind async for record in subscription if record.kind != RecordKind.KEEPALIVE)
         assert kind != RecordKind.FRAME or time.monotonic() - send_time_s < 2

@@ -87,6 +87,8 @@ class Edge:
                     feed.handle_grant(sequence - 1)
             elif data_plane.listener is not None:
                 self.play_listener_event(event, choice, sequence - 1)
+            if self.viewers and len(self.viewers[-1].sink.items) == 1:
+                feed.activate_viewer(self.viewers[-1])
             self.rates_mbps.append(feed.rate_meter.rate_mbps)
 
     def play_listener_event(self, event: str, choice: float, last_sequence: int) -> None:

@@ -18,7 +18,7 @@ async def test_input_is_reported_once_for_each_read_and_only_within_the_window(m
     monkeypatch.setattr(Connection, "_handle_readable", lambda connection: handle_event(connection))
     own_socket, peer_socket = socket.socketpair()
     listener = Mock()
-    connection = Connection(0, own_socket.detach(), None, listener)
+    connection = Connection(0, own_socket, None, listener)
     with peer_socket:
         peer_socket.sendall(b"request")
         await run_iterations()

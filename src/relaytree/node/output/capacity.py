@@ -196,7 +196,11 @@ class ViewerCapacity:
     def start_stream(self, allocation: Allocation) -> Refusal | None:
         """Take the rate of `allocation`, and its CPU capacity unless `acquire` has; or return why it does not fit."""
         self._update_rates()
-        self._displace_streams(allocation)
+        if (refusal := self._try_start(allocation)) is not None and self._displace_streams(allocation):
+            return self._try_start(allocation)
+        return refusal
+
+    def _try_start(self, allocation: Allocation) -> Refusal | None:
         if allocation not in self._allocations:
             if (refusal := self._find_refusal(allocation)) is not None:
                 return refusal
@@ -244,17 +248,20 @@ class ViewerCapacity:
                 return candidates[:count]
         return []
 
-    def _displace_streams(self, allocation: Allocation) -> None:
+    def _displace_streams(self, allocation: Allocation) -> bool:
+        """Return whether any stream was a candidate."""
+
         def find_refusal() -> Refusal | None:
             if allocation in self._allocations:
                 return self._find_shared_refusal(allocation.rate_mbps, allocation.channel)
             return self._find_refusal(allocation)
 
-        for other in self._select_displaced(allocation) if find_refusal() else ():
+        for other in (candidates := self._select_displaced(allocation)):
             if (refusal := find_refusal()) is not None:
                 message = f"{refusal.message}; a channel with a higher priority has displaced this stream"
                 other.viewer.sink.close(Refusal(refusal.reason, message))
                 self.release(other)
+        return bool(candidates)
 
     def _compute_expected_mbps(self) -> float:
         """Return the rate of the requests that wait for their start or have a reservation."""

@@ -173,6 +173,10 @@ class ResponseGroup(SinkGroup):
             self._other_sinks.append(sink)
             self._id = self._router.set_writer(self._id, self._write_to_other_sinks)
 
+    def activate_sink(self, sink: Sink) -> None:
+        if isinstance(sink, RecordResponse) and not sink.requires_keyframe and sink in self._separate_responses:
+            self._add_member(sink)
+
     def remove_sink(self, sink: Sink) -> None:
         super().remove_sink(sink)
         if isinstance(sink, RecordResponse):
@@ -222,5 +226,8 @@ class ResponseGroup(SinkGroup):
             if not response.has_started:
                 response.write_frame(frame)
             elif response.accepts_frame(frame):
-                del self._separate_responses[response]
-                self._id = self._router.add_stream(self._id, response.queue, response.connection_id)
+                self._add_member(response)
+
+    def _add_member(self, response: RecordResponse) -> None:
+        del self._separate_responses[response]
+        self._id = self._router.add_stream(self._id, response.queue, response.connection_id)

@@ -11,7 +11,7 @@ import socket
 import time
 from collections import deque
 from collections.abc import Callable
-from contextlib import suppress
+from contextlib import closing, suppress
 
 from relaytree.model.refusal import Refusal
 from relaytree.node.interface import DataPlane
@@ -33,10 +33,10 @@ class RetryFilter:
         self, data_plane: DataPlane, server: HttpServer, pool: WorkerPool, record_refusal: Callable[[int, str], None]
     ) -> None:
         self._data_plane, self._server, self._pool, self._record_refusal = data_plane, server, pool, record_refusal
-        self._held: deque[tuple[float, socket.socket, Refusal]] = deque()  # With the time of the answer.
+        self._held: deque[tuple[float, socket.SocketType, Refusal]] = deque()  # With the time of the answer.
         self._timer: asyncio.TimerHandle | None = None
 
-    def take_connection(self, client_socket: socket.socket) -> bool:
+    def take_connection(self, client_socket: socket.SocketType) -> bool:
         """Return whether the new, unencrypted `client_socket` has such a retry. The filter then owns it."""
         try:
             data = client_socket.recv(_MAX_REQUEST_BYTES, _PEEK_FLAGS)
@@ -77,6 +77,6 @@ class RetryFilter:
         _, client_socket, refusal = self._held.popleft()
         status, headers, body = self._server.encode_error(HttpError(503, refusal.reason, refusal.message))
         headers["Content-Length"] = str(len(body))
-        with client_socket, suppress(OSError):
+        with closing(client_socket), suppress(OSError):
             client_socket.recv(_MAX_REQUEST_BYTES)  # With unread input, the close would be a reset.
             client_socket.send(format_response_head(status, headers, is_persistent=False) + body)

@@ -33,7 +33,7 @@ from relaytree.runtime.http import (
     read_token,
 )
 from relaytree.runtime.input_limits import LIMITS_KEY
-from relaytree.runtime.tasks import report_client_error, start_task
+from relaytree.runtime.tasks import report_client_error
 
 STREAM_ROUTE = r"/v1/{collection:channels|watch}/{channel:[^/]+}/{resource:frames|stream\.ts|index\.m3u8}"
 SESSION_RESOURCE = "index.m3u8"
@@ -158,7 +158,9 @@ class StreamProtocol(asyncio.Protocol):
         self.answer_request(is_persistent, *self._server.encode_error(error))
 
     def _start_request(self, request: StreamRequest, permission: Permission | None) -> None:
-        self._is_busy, self._task = True, start_task(self._handle_request(request, permission))
+        # The task ends no later than this protocol, and raises nothing, so it requires no `start_task`.
+        self._is_busy = True
+        self._task = asyncio.get_running_loop().create_task(self._handle_request(request, permission))
 
     async def _handle_request(self, request: StreamRequest, permission: Permission | None) -> None:
         try:
@@ -170,37 +172,32 @@ class StreamProtocol(asyncio.Protocol):
             self._task = None
 
     async def _serve_request(self, request: StreamRequest, permission: Permission | None) -> None:
-        try:
-            if (location := await self._authorize_and_open_stream(request, permission)) is not None:
-                self.answer_request(
-                    request.is_persistent, 307, {"Location": location, "Cache-Control": "no-store"}, b""
-                )
-            self._server.view_reserve.clear_refusal(request.channel_name)
-        except HANDLER_ERRORS as error:
-            request.is_persistent &= not (isinstance(error, HttpError) and error.reason in _EDGE_FAILURE_REASONS)
-            status, headers, body = self._server.encode_error(error)
-            if status == 503:
-                self._server.view_reserve.record_refusal(request.channel_name, time.monotonic())
-            self.answer_request(request.is_persistent, status, headers, body, request.is_head)
+        server, duration_s = self._server, 0.0
 
-    async def _authorize_and_open_stream(self, request: StreamRequest, permission: Permission | None) -> str | None:
-        token, duration_s = read_token(request.authorization, request.url), 0.0
-
-        async def open_once() -> str | None:
+        def open_stream() -> Awaitable[str | None]:
             nonlocal permission, duration_s
             start_time_s = time.thread_time()
             try:
-                permission = permission or self._server.authorize_token(token, "view", request.channel_name)
+                token = read_token(request.authorization, request.url)
+                permission = permission or server.authorize_token(token, "view", request.channel_name)
             except UnauthenticatedError:
                 duration_s += time.thread_time() - start_time_s
                 raise
-            return await self._open_stream(request, permission, self)
+            return self._open_stream(request, permission, self)
 
         try:
-            return await self._server.run_until_final(open_once)
-        except UnauthenticatedError:  # Its retries would fill the queue in which viewers wait.
-            request.is_persistent &= await self._server.pace_stream_error(duration_s)
-            raise
+            if (location := await server.run_until_final(open_stream)) is not None:
+                headers = {"Location": location, "Cache-Control": "no-store"}
+                self.answer_request(request.is_persistent, 307, headers, b"")
+            server.view_reserve.clear_refusal(request.channel_name)
+        except HANDLER_ERRORS as error:
+            if isinstance(error, UnauthenticatedError):  # Its retries would fill the queue in which viewers wait.
+                request.is_persistent &= await server.pace_stream_error(duration_s)
+            request.is_persistent &= not (isinstance(error, HttpError) and error.reason in _EDGE_FAILURE_REASONS)
+            status, headers, body = server.encode_error(error)
+            if status == 503:
+                server.view_reserve.record_refusal(request.channel_name, time.monotonic())
+            self.answer_request(request.is_persistent, status, headers, body, request.is_head)
 
     def answer_request(
         self, is_persistent: bool, status: int, headers: dict[str, str], body: bytes, is_head: bool = False

@@ -60,6 +60,9 @@ class _LoopClock:
         return asyncio.get_running_loop().call_later(deadline_s - time.monotonic() + 0.0015, callback).cancel
 
 
+_LOOP_CLOCK = _LoopClock()
+
+
 def _check_viewer_count(permission: Permission, viewer_count: int) -> None:
     if (limit := permission.max_viewer_count) is not None and viewer_count > limit:
         raise HttpError(403, "forbidden", f"viewers={viewer_count}; the token stands for at most {limit}")
@@ -92,6 +95,7 @@ class SubscriptionService:
         self.subscriptions: dict[str, tuple[ChannelFeed, Viewer]] = {}
         self._data_plane, self._pool, self._steered_count = data_plane, pool, 0
         self._feeds: dict[int, ChannelFeed] = {}
+        self._late_channels: set[int] = set()  # It includes those of the feeds that report lateness.
         self.router = Router(
             data_plane.plan, data_plane.probe_free_share, self._get_own_signed_share, data_plane.reserve_viewer_capacity
         )
@@ -198,8 +202,8 @@ class SubscriptionService:
     def collect_late_delays_ms(self) -> dict[int, int]:
         """Return `NodeReport.late_delays_ms`."""
         now_s = time.monotonic()
-        feeds = self._feeds.items()
-        delays_ms = {channel: feed.late_delay_ms for channel, feed in feeds if now_s < feed.late_report_end_s}
+        self._late_channels -= {each for each in self._late_channels if now_s >= self._feeds[each].late_report_end_s}
+        delays_ms = {channel: self._feeds[channel].late_delay_ms for channel in self._late_channels}
         for worker in self._pool.list_workers():
             for channel, lateness in worker.late_channels.items():
                 delays_ms[channel] = max(lateness.delay_ms, delays_ms.get(channel, 0))
@@ -276,6 +280,7 @@ class SubscriptionService:
             stream_format = self._create_stream_format(allocation, request.is_chunked, sink.record_offset)
             sink.start_body(stream_format, partial(_end_stream, protocol, has_last_chunk))
             protocol.handle_disconnect = release_viewer
+            feed.activate_viewer(viewer)
             return None
         finally:
             if protocol.handle_disconnect is None:
@@ -359,7 +364,7 @@ class SubscriptionService:
         if channel not in self._feeds:
             create_group = partial(self._create_group, channel)
             self._feeds[channel] = ChannelFeed(
-                channel, self._data_plane, _LoopClock(), create_group, self._steady_feeds
+                channel, self._data_plane, _LOOP_CLOCK, create_group, self._steady_feeds, self._late_channels
             )
         return self._feeds[channel]
 

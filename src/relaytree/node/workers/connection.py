@@ -86,9 +86,13 @@ class Connection:
     )
 
     def __init__(
-        self, connection_id: int, descriptor: int, tls: "TlsSession | None", listener: ConnectionListener
+        self,
+        connection_id: int,
+        client_socket: socket.SocketType,
+        tls: "TlsSession | None",
+        listener: ConnectionListener,
     ) -> None:
-        self.id, self.descriptor, self._tls, self._listener = connection_id, descriptor, tls, listener
+        self.id, self.descriptor, self._tls, self._listener = connection_id, client_socket.fileno(), tls, listener
         self.is_blocked = False  # Output is queued until `resume_writing`, or the connection is closed.
         self.resume_time_s = 0.0  # Of the latest `resume_writing`.
         self.is_buffering = False  # The client has closed its receive window since the present backlog began.
@@ -98,7 +102,7 @@ class Connection:
         self.chunks: list[Chunk] = []
         self.is_starting = False  # The stream's cached frames have not all been written.
         self.is_feed_late = False  # By the feed's latest `late` record for the stream.
-        self._socket = socket.SocketType(fileno=descriptor)
+        self._socket = client_socket
         self._socket.setblocking(False)
         self._loop = asyncio.get_running_loop()
         self._unsent = b""  # Encrypted already. It precedes `_segments`.
@@ -211,7 +215,8 @@ class Connection:
     def abort(self) -> None:
         if self.descriptor >= 0:
             self._set_watched(False)
-            self._loop.remove_writer(self.descriptor)
+            if self.is_blocked:
+                self._loop.remove_writer(self.descriptor)
             self._socket.close()
             self.descriptor, self.is_blocked = -1, True
             self._listener.handle_closed(self)

@@ -7,11 +7,12 @@ import socket
 import time
 from abc import ABC, abstractmethod
 from collections.abc import Callable, Mapping
+from functools import partial
 
 from relaytree.model.refusal import Refusal
 from relaytree.node.core.streams.steady_feeds import FRAME_FIELD_COUNT
 from relaytree.node.interface import RECORD_OFFSET, Buffer
-from relaytree.node.io.child_process import ChildProcess, Descriptors, create_descriptor_sockets, handle_messages
+from relaytree.node.io.child_process import ChildProcess, Descriptors, handle_messages
 from relaytree.node.io.frame_store import FrameStore, identify_frame
 from relaytree.node.workers import messages
 from relaytree.node.workers.load import WorkerLoad
@@ -85,8 +86,8 @@ class LocalQueue(CommandQueue):
 
 
 class WorkerHandle:
-    def __init__(self, pid: int, queue: CommandQueue, descriptor_socket: socket.socket, report_number: int) -> None:
-        self.pid, self.queue, self._descriptor_socket = pid, queue, descriptor_socket
+    def __init__(self, pid: int, queue: CommandQueue, report_number: int) -> None:
+        self.pid, self.queue = pid, queue
         self.load = WorkerLoad()
         self.transports: dict[int, WorkerTransport] = {}
         self.new_transports: dict[WorkerTransport, None] = {}  # Without a complete request so far, oldest first.
@@ -96,11 +97,6 @@ class WorkerHandle:
         self.idle_report_count = 0
         self.certificate_pem: bytes | None = None
 
-    def send_sockets(self, sockets: Mapping[int, socket.socket]) -> None:
-        """Pass on copies of `sockets`, which are by connection id. Raise `OSError` if the worker cannot take them."""
-        socket.send_fds(self._descriptor_socket, [b"\0"], [each.fileno() for each in sockets.values()])
-        self.queue.add_command(messages.Adopt(self.pid, list(sockets)))
-
 
 class LocalWorker(WorkerHandle):
     """The worker inside the relay process."""
@@ -108,14 +104,13 @@ class LocalWorker(WorkerHandle):
     queue: LocalQueue
 
     def __init__(self, handle_events: HandleEvents, record_read: Callable[[float], None]) -> None:
-        descriptor_socket, worker_socket = create_descriptor_sockets()
-        self._worker = Worker(worker_socket, None, lambda events: handle_events(self, events), record_read)
-        super().__init__(os.getpid(), LocalQueue(self._worker), descriptor_socket, 0)
+        self._worker = Worker(None, None, partial(handle_events, self), record_read)
+        self.adopt_connection = self._worker.adopt_connection
+        super().__init__(os.getpid(), LocalQueue(self._worker), 0)
 
     def close(self) -> None:
         self.queue.flush_commands()
         self._worker.close()
-        self._descriptor_socket.close()
 
 
 def _run_worker_process(descriptors: Descriptors) -> None:
@@ -138,7 +133,12 @@ class WorkerProcess(WorkerHandle):
             lambda events: handle_events(self, events),
             lambda: handle_exit(self),
         )
-        super().__init__(self.child.process.pid, queue, self.child.descriptor_socket, report_number)
+        super().__init__(self.child.process.pid, queue, report_number)
+
+    def send_sockets(self, sockets: Mapping[int, socket.SocketType]) -> None:
+        """Pass on copies of `sockets`, which are by connection id. Raise `OSError` if the worker cannot take them."""
+        socket.send_fds(self.child.descriptor_socket, [b"\0"], [each.fileno() for each in sockets.values()])
+        self.queue.add_command(messages.Adopt(self.pid, list(sockets)))
 
 
 class WorkerTransport(asyncio.Transport):

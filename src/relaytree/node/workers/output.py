@@ -84,6 +84,13 @@ class OutputScheduler:
         self._busy_duration_s += duration_s
         self._sent_bytes += sent_bytes
 
+    def start_stream(self, stream: Connection) -> None:
+        """Write the cached frames of `stream` in their turn. Call `run_slice` afterwards."""
+        stream.is_starting = True
+        if not stream.is_blocked:
+            stream.is_blocked = True  # Live output skips the stream until then.
+            self._starting_streams.append((time.monotonic(), stream))
+
     def add_writable(self, connection: Connection) -> None:
         """`connection` is blocked, and its socket may accept data."""
         if connection.is_starting:
@@ -99,6 +106,16 @@ class OutputScheduler:
         else:
             self._readable_connections.append(connection)
         self._set_timer(0)
+
+    def read_if_idle(self, connection: Connection) -> bool:
+        """Read `connection` at once, if no slice is due and other work has its share of the time left."""
+        if not self._timer_time_s or (start_time_s := time.monotonic()) < self._background_time_s:
+            return False
+        self._read_connection(connection)
+        duration_s = time.monotonic() - start_time_s
+        self._background_duration_s += duration_s
+        self._background_time_s = start_time_s + _LIVE_TO_BACKGROUND_RATIO * min(duration_s, _SLICE_DURATION_S)
+        return True
 
     def run_slice(self) -> None:
         start_time_s = self._observe_time()
@@ -164,6 +181,8 @@ class OutputScheduler:
                 stream.resume_writing()
                 self._write_chunks(stream)
                 stream.is_starting = stream.is_blocked
+                if stream not in self._lateness.deliveries:
+                    self.groups.promote_stream(stream)
             now_s = time.monotonic()
             self._background_time_s = now_s + _LIVE_TO_BACKGROUND_RATIO * min(now_s - start_time_s, _SLICE_DURATION_S)
             if now_s >= end_time_s:

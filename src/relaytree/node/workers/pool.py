@@ -30,6 +30,7 @@ from relaytree.runtime.connection_queue import FULL_QUEUE_DELAY_S, AcceptedConne
 from relaytree.runtime.http import RECORD_AUTHENTICATION_KEY, ListenerSettings
 from relaytree.runtime.https_certificate import check_handshake
 from relaytree.runtime.input_limits import CONNECTION_DURATION_S, CpuBudget
+from relaytree.runtime.listeners import accept_connection
 from relaytree.runtime.tasks import start_task
 
 # The kernel closes a connection that accepts nothing for this long. Until then a stalled viewer can read `end`.
@@ -65,7 +66,7 @@ class WorkerPool:
         self.max_process_count = max_process_count
         self.handle_reports: Callable[[], None] = lambda: None
         self.get_subscription_cpu_time_s: Callable[[], float] = lambda: 0.0
-        self.take_connection: Callable[[socket.socket], bool] = lambda _socket: False  # Offered each without TLS.
+        self.take_connection: Callable[[socket.SocketType], bool] = lambda _socket: False  # Offered each without TLS.
         self.local_worker = LocalWorker(self._handle_events, self._record_local_read)
         self.router = FrameRouter(self.local_worker.queue)
         self.processes: list[WorkerProcess] = []
@@ -79,7 +80,7 @@ class WorkerPool:
         self._certificate_pem: bytes | None = None
         self._connection_ids = itertools.count()
         self._transports: dict[int, WorkerTransport] = {}  # Of all workers, by connection id.
-        self._unsent_sockets: defaultdict[WorkerHandle, dict[int, socket.socket]] = defaultdict(dict)
+        self._unsent_sockets: defaultdict[WorkerProcess, dict[int, socket.SocketType]] = defaultdict(dict)
         self._excess_transports: set[WorkerTransport] = set()  # Above the connection limit.
         self._unauthenticated_transports: OrderedDict[int, WorkerTransport] = OrderedDict()  # By id, oldest first.
         self._local_read_budget = CpuBudget(_MAX_LOCAL_READ_SHARE)
@@ -95,7 +96,7 @@ class WorkerPool:
 
     def start_listening(self, listener: socket.socket, settings: ListenerSettings) -> Callable[[], int]:
         self._listener, self._settings, self._is_listening = listener, settings, True
-        duration_s = CONNECTION_DURATION_S
+        self._family, duration_s = int(listener.family), CONNECTION_DURATION_S
         if settings.certificate is not None:
             handshakes_per_s = self.max_process_count * _PROCESS_HANDSHAKES_PER_S or _LOCAL_HANDSHAKES_PER_S
             duration_s = max(duration_s, _MAX_UNAUTHENTICATED_SHARE / handshakes_per_s)
@@ -108,7 +109,6 @@ class WorkerPool:
         listener.setsockopt(socket.IPPROTO_TCP, TCP_NOTSENT_LOWAT, MAX_UNSENT_KERNEL_BYTES)
         listener.setsockopt(socket.IPPROTO_TCP, socket.TCP_USER_TIMEOUT, int(STALLED_CONNECTION_TIMEOUT_S * 1000))
         self._update_certificate(self.local_worker)  # Importing the TLS library later would stall forwarding.
-        self.local_worker.queue.flush_commands()
         self._set_accepting(True)
         return self._count_connections
 
@@ -147,11 +147,8 @@ class WorkerPool:
 
     def record_authentication(self, connection_id: int) -> None:
         if (transport := self._unauthenticated_transports.pop(connection_id, None)) is not None:
-            self._loop.call_soon(self._refund_viewer, transport.get_extra_info("peername"))
-
-    def _refund_viewer(self, address: object) -> None:
-        for _ in range(2):  # A browser's CORS preflight has no token, and a proxy gives it a connection of its own.
-            self._accepted.refund_connection(address)
+            # A browser's CORS preflight has no token, and a proxy gives it a connection of its own.
+            self._accepted.refund_connections(transport.get_extra_info("peername"), 2)
 
     def _record_local_read(self, duration_s: float) -> None:
         self._local_read_budget.record_work(duration_s)
@@ -184,7 +181,7 @@ class WorkerPool:
         self._has_backlog, process_count = False, len(self.processes)
         # A fork takes as long as several batches, so it ends this one.
         for _ in itertools.takewhile(lambda _: len(self.processes) == process_count, range(ACCEPT_BATCH_SIZE)):
-            if self.get_connection_share() >= 1 and len(self._excess_transports) >= self._settings.max_excess_count:
+            if len(self._excess_transports) >= self._settings.max_excess_count and self.get_connection_share() >= 1:
                 self._set_accepting(False)  # Until a connection closes.
                 break
             if not self._accepted.ensure_capacity():
@@ -192,7 +189,7 @@ class WorkerPool:
                 self._loop.call_later(FULL_QUEUE_DELAY_S, self._set_accepting, True)
                 break
             try:
-                client_socket, address = self._listener.accept()
+                client_socket, address = accept_connection(self._listener, self._family)
             except (BlockingIOError, ConnectionError):
                 self._set_accepting(True)
                 break
@@ -219,20 +216,20 @@ class WorkerPool:
         if self.get_connection_share() >= 1:
             transport.refusal = settings.limit_refusal
             self._excess_transports.add(transport)
-        self._add_transport(transport, connection.socket)
         self._unauthenticated_transports[connection_id] = transport
+        self._add_transport(transport, connection.socket)
         if len(self._unauthenticated_transports) > settings.max_unauthenticated_count:
             self._unauthenticated_transports.popitem(last=False)[1].close()
-        if self._flush_handle is None:
+        self._schedule_reports()
+        if self._unsent_sockets and self._flush_handle is None:
             self._flush_handle = self._loop.call_soon(self._flush_connections)
 
     def _flush_connections(self) -> None:
-        """Pass the connections that have started to their workers."""
+        """Pass the connections that have started to their worker processes."""
         if self._flush_handle is not None:
             self._flush_handle.cancel()
             self._flush_handle = None
             self._send_sockets()
-            self._schedule_reports()
 
     def _select_worker(self) -> WorkerHandle:
         """Fill the workers in order, so that the last ones become idle when the audience shrinks."""
@@ -304,7 +301,7 @@ class WorkerPool:
     def _send_sockets(self) -> None:
         for worker, sockets in list(self._unsent_sockets.items()):
             self._update_certificate(worker)
-            if isinstance(worker, WorkerProcess) and not worker.has_reported:  # Another worker may have to take them.
+            if not worker.has_reported:  # Another worker may have to take them.
                 continue
             while batch := dict(itertools.islice(sockets.items(), ACCEPT_BATCH_SIZE)):
                 try:
@@ -323,14 +320,19 @@ class WorkerPool:
             transport.worker = self._select_worker()
             self._add_transport(transport, client_socket)
 
-    def _add_transport(self, transport: WorkerTransport, client_socket: socket.socket) -> None:
+    def _add_transport(self, transport: WorkerTransport, client_socket: socket.SocketType) -> None:
         worker, connection_id = transport.worker, transport.connection_id
         worker.transports[connection_id], worker.new_transports[transport] = transport, None
-        self._transports[connection_id], self._unsent_sockets[worker][connection_id] = transport, client_socket
+        self._transports[connection_id] = transport
+        if isinstance(worker, WorkerProcess):
+            self._unsent_sockets[worker][connection_id] = client_socket
+        else:
+            self._update_certificate(worker)
+            self.local_worker.adopt_connection(connection_id, client_socket)
 
     def _is_unsent(self, transport: WorkerTransport) -> bool:
         """Return whether the worker lacks the socket, and so would ignore a command for it."""
-        return transport.connection_id in self._unsent_sockets.get(transport.worker, ())
+        return any(transport.connection_id in sockets for sockets in self._unsent_sockets.values())
 
     def _load_certificate(self, pem: bytes) -> None:
         """Select `pem` for the workers, unless their TLS library rejects it, which is stricter than `ssl`."""
@@ -354,6 +356,8 @@ class WorkerPool:
         if self._certificate_pem is not None and self._certificate_pem is not worker.certificate_pem:
             worker.certificate_pem = self._certificate_pem
             worker.queue.add_command(messages.SetCertificate(self._certificate_pem))
+            if worker is self.local_worker:  # Its connections bypass the queue.
+                worker.queue.flush_commands()
 
     def _handle_events(self, worker: WorkerHandle, events: list[messages.Event]) -> None:
         now_s, worker.has_sent_events = time.monotonic(), True
@@ -502,7 +506,7 @@ class WorkerPool:
             self._store = None
 
     def _drop_connections(self, worker: WorkerHandle) -> None:
-        for client_socket in self._unsent_sockets.pop(worker, {}).values():
+        for client_socket in self._unsent_sockets.pop(worker, {}).values() if isinstance(worker, WorkerProcess) else ():
             client_socket.close()
         for transport in list(worker.transports.values()):
             self._remove_transport(transport)

@@ -33,6 +33,8 @@ _BUSY_INTERVAL_S = 0.005
 QUEUE_TIMEOUT_S = REPAIR_DURATION_S
 _EXPIRED_BATCH_DURATION_S = 0.005
 _INCOMPLETE_INPUT_SHARE = 0.1
+# Reading the runnable time costs a tenth of a request. With this much spare time, it is read only at this interval.
+_AMPLE_SPARE_TIME_S, _SAMPLE_INTERVAL_S = _MAX_SAVED_CPU_TIME_S / 2, RECOVERY_BOUND_S / 8
 
 
 def _read_runnable_time_s() -> float:
@@ -48,6 +50,7 @@ class RequestQueue:
         self._incomplete_input: dict[int, bytes] = {}  # By connection id.
         self._incomplete_budget = CpuBudget(_INCOMPLETE_INPUT_SHARE)
         self._spare_time_s, self._time_s, self._cpu_time_s = 0.0, time.monotonic(), _read_runnable_time_s()
+        self._dispatch_time_s = self._time_s
 
     def add_event(self, transport: WorkerTransport, data: bytes | None, now_s: float) -> None:
         """`data` is None if the connection has closed."""
@@ -71,12 +74,17 @@ class RequestQueue:
             _dispatch_event(transport, data, time.monotonic())
             self._incomplete_budget.record_work(time.thread_time() - start_time_s + EVENT_DURATION_S)
 
-    def _dispatch_events(self) -> None:
-        now_s, cpu_time_s = time.monotonic(), _read_runnable_time_s()
-        interval_s = now_s - self._time_s
+    def _update_spare_time(self, now_s: float) -> None:
+        interval_s, cpu_time_s = now_s - self._time_s, _read_runnable_time_s()
         spare_time_s = self._spare_time_s + MAX_CPU_SHARE * interval_s - (cpu_time_s - self._cpu_time_s)
         self._spare_time_s = min(max(spare_time_s, -_BUSY_INTERVAL_S), _MAX_SAVED_CPU_TIME_S)
         self._time_s, self._cpu_time_s = now_s, cpu_time_s
+
+    def _dispatch_events(self) -> None:
+        now_s = time.monotonic()
+        interval_s, self._dispatch_time_s = now_s - self._dispatch_time_s, now_s
+        if self._spare_time_s < _AMPLE_SPARE_TIME_S or now_s > self._time_s + _SAMPLE_INTERVAL_S:
+            self._update_spare_time(now_s)
         batch_size = min(int(self._spare_time_s / EVENT_DURATION_S), _MAX_BATCH_SIZE)
         min_count = _OVERDUE_BATCH_SIZE if now_s > self._events[0][2] + _MAX_WAIT_S else _MIN_BATCH_SIZE
         is_behind = interval_s > _MAX_ITERATION_DURATION_S or self.is_forwarding_behind()

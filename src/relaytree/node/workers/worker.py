@@ -34,14 +34,14 @@ MIN_SAMPLED_STREAM_COUNT = 32  # Fewer streams say little about the edge's own n
 
 
 class Worker:
-    """`frame_memory` is that of the `FrameStore`; the worker inside the relay process has none.
+    """`frame_memory` is that of the `FrameStore`; the worker inside the relay process has neither it nor a socket.
 
     `record_read` gets the CPU time of each read, which includes TLS handshakes.
     """
 
     def __init__(
         self,
-        descriptor_socket: socket.socket,
+        descriptor_socket: socket.socket | None,
         frame_memory: mmap.mmap | None,
         send_events: Callable[[list[Event]], None],
         record_read: Callable[[float], None] | None = None,
@@ -55,6 +55,7 @@ class Worker:
         self._unread_response_bytes: dict[Connection, int] = {}  # Oldest first.
         self._groups = self._scheduler.groups
         self._events: list[Event] = []
+        self._is_flush_pending = False
         self._create_session: Callable[[], TlsSession | None] = lambda: None
         # The cached frames of recent starts, with their references, by the reference's identity and the format.
         self._cached_chunks: dict[tuple[int, int, bool], tuple[Chunk, RecordReference]] = {}
@@ -79,10 +80,17 @@ class Worker:
     def close(self) -> None:
         for connection in list(self._connections.values()):
             connection.abort()
-        self._descriptor_socket.close()
+        if self._descriptor_socket is not None:
+            self._descriptor_socket.close()
+
+    def adopt_connection(self, connection_id: int, client_socket: socket.SocketType) -> None:
+        """Its first input has mostly arrived already. This may call `send_events`."""
+        self._connections[connection_id] = Connection(connection_id, client_socket, self._create_session(), self)
+        self._read_if_idle(self._connections[connection_id])
 
     def handle_readable(self, connection: Connection) -> None:
-        self._scheduler.add_readable(connection)
+        if not self._read_if_idle(connection):
+            self._scheduler.add_readable(connection)
 
     def handle_writable(self, connection: Connection) -> None:
         self._scheduler.add_writable(connection)
@@ -151,9 +159,10 @@ class Worker:
             connection.abort()
 
     def _adopt_connections(self, connection_ids: list[int]) -> None:
+        assert self._descriptor_socket is not None
         descriptors = socket.recv_fds(self._descriptor_socket, 1, len(connection_ids))[1]
         for connection_id, descriptor in zip(connection_ids, descriptors, strict=False):
-            self._connections[connection_id] = Connection(connection_id, descriptor, self._create_session(), self)
+            self.adopt_connection(connection_id, socket.SocketType(fileno=descriptor))
         for connection_id in connection_ids[len(descriptors) :]:  # The process has no free descriptor.
             self._add_event(messages.Closed(connection_id))
 
@@ -171,10 +180,8 @@ class Worker:
                 entry = self._cached_chunks[key] = Chunk(self._copy_record(item, record_offset), time_s), item
             if entry[0].data:
                 stream.chunks.append(entry[0])
-        self._streams[stream.id], stream.format, stream.is_starting = stream, command.format, True
-        if not stream.is_blocked:
-            stream.is_blocked = True  # Live output skips the stream until its turn.
-            self._scheduler.add_writable(stream)
+        self._streams[stream.id], stream.format = stream, command.format
+        self._scheduler.start_stream(stream)
 
     def _copy_record(self, reference: RecordReference, record_offset: int) -> bytes:
         memory, offset = (self._frame_memory, reference) if isinstance(reference, int) else (reference, 0)
@@ -220,14 +227,25 @@ class Worker:
         self._streams.pop(stream.id, None)
         self._scheduler.remove_stream(stream)
 
+    def _read_if_idle(self, connection: Connection) -> bool:
+        """Return whether `connection` was read, and its events were sent, without another iteration of the loop."""
+        if self._is_flush_pending:
+            return self._scheduler.read_if_idle(connection)
+        self._is_flush_pending = True
+        is_read = self._scheduler.read_if_idle(connection)
+        self._flush_events()
+        return is_read
+
     def _add_event(self, event: Event) -> None:
-        if not self._events:
+        if not self._is_flush_pending:
+            self._is_flush_pending = True
             asyncio.get_running_loop().call_soon(self._flush_events)
         self._events.append(event)
 
     def _flush_events(self) -> None:
-        events, self._events = self._events, []
-        self._send_events(events)
+        events, self._events, self._is_flush_pending = self._events, [], False
+        if events:
+            self._send_events(events)
 
 
 def _is_congested(stream: Connection) -> bool:

@@ -115,7 +115,7 @@ def _patch_sockets(network: Network) -> None:
     _set_attributes(
         socket,
         socket=VirtualSocket,
-        SocketType=lambda fileno: files[fileno],
+        SocketType=lambda *_arguments, fileno: files[fileno],
         create_server=VirtualSocket.create_server,
         socketpair=VirtualSocket.create_pair,
         send_fds=VirtualSocket.send_descriptors,

@@ -121,6 +121,10 @@ class VirtualSocket:
         accepted_socket = self._passed_sockets.popleft()
         return accepted_socket, accepted_socket._peer_address
 
+    def _accept(self) -> tuple[int, Address]:
+        accepted_socket, address = self.accept()
+        return accepted_socket.fileno(), address
+
     def connect(self, address: Address) -> None:
         self._peer_address = host, port = address[:2]
         endpoints: Endpoints | None = None

@@ -10,6 +10,7 @@ limited  one for each token; none     the rate, which multiplies while there is 
          while the host is full       no join has been refused for `REFUSAL_RETENTION_S`
 """
 
+import itertools
 import math
 import random
 
@@ -78,9 +79,11 @@ class JoinLimiter:
         if (refusal := self._cpu.get_refusal(now_s)) is not None or not self._is_limited:
             return refusal
         has_token = self._token_count >= 1 and self._cpu.available_share > _RESERVED_IDLE_SHARE
-        if is_full or not has_token or self._token_count < 1 + self._count_preceding_joins(viewer_count):
+        if is_full or not has_token or self._has_preceding_joins(viewer_count, int(self._token_count)):
             return self._cpu.describe_saturation()
         return None
 
-    def _count_preceding_joins(self, viewer_count: int) -> int:
-        return sum(other_count > viewer_count for _, other_count in self._refusals.values())
+    def _has_preceding_joins(self, viewer_count: int, min_count: int) -> bool:
+        """Return whether `min_count` refused channels have more viewers. For most retries, the first few show that."""
+        counts = (other_count for _, other_count in self._refusals.values() if other_count > viewer_count)
+        return next(itertools.islice(counts, min_count - 1, None), None) is not None

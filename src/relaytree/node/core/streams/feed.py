@@ -54,9 +54,13 @@ class ChannelFeed:
         clock: Clock,
         create_group: Callable[[], SinkGroup] = SinkGroup,
         steady_feeds: SteadyFeeds | None = None,
+        late_channels: set[int] | None = None,
     ) -> None:
+        """The feed adds `channel` to `late_channels` whenever it sets `late_report_end_s`."""
         self._channel, self._data_plane, self._clock, self._create_group = channel, data_plane, clock, create_group
         self._steady_feeds, self._is_steady = steady_feeds, False
+        self._late_channels = set() if late_channels is None else late_channels
+        self._is_latest_event_timely = False  # It was a timely frame that has left no viewer waiting.
         self._waiting: dict[Viewer, None] = {}
         self._streaming: dict[Viewer, Cohort] = {}
         self._cohorts: list[Cohort] = []  # One, unless viewers started while it was behind.
@@ -106,6 +110,19 @@ class ChannelFeed:
         self._add_demand(viewer.viewer_count)
         self._admit_viewers([viewer], now_s)
         self._set_timer(compute_next_deadline_s(viewer, now_s))
+
+    def activate_viewer(self, viewer: Viewer) -> None:
+        """The viewer's response has started. Its next frame can be steady, and its request requires no timer."""
+        if (cohort := self._streaming.get(viewer)) is None:
+            return
+        cohort.group.activate_sink(viewer.sink)
+        if not self._is_latest_event_timely or self._is_steady:
+            return
+        if len(self._cohorts) == 1 and cohort.delivery.state is TIMELY and cohort.stall_deadline_s == math.inf:
+            self._timer_deadline_s, stall_deadline_s = math.inf, self._progress.live_time_s + STALL_TIMEOUT_S
+            self._set_timer(min(stall_deadline_s, self._find_repair_deadline()))
+        if self._steady_feeds is not None:
+            self._enter_steady_state(self._steady_feeds, self._admission.last_sequence + 1)
 
     def remove_viewer(self, viewer: Viewer) -> None:
         """Forget `viewer`, if it is still present."""
@@ -174,6 +191,7 @@ class ChannelFeed:
                 self._write_output(cohort, now_s, previous_send_time_s)
         if self._waiting and (is_newest or self._completes_replay(sequence)):
             self._admit_viewers(self._waiting, now_s, live_sequence=sequence if is_newest else None)
+            self._is_latest_event_timely = is_timely and not self._waiting
         elif is_timely and self._steady_feeds is not None:
             self._enter_steady_state(self._steady_feeds, sequence + 1)
 
@@ -208,8 +226,9 @@ class ChannelFeed:
                 cohort.group.write_keepalive()
 
     def set_pacing_wait(self, wait_ms: int) -> None:
-        self._leave_steady_state()
-        self._pacing_wait_s = wait_ms / 1000
+        if wait_ms / 1000 != self._pacing_wait_s:
+            self._leave_steady_state()
+            self._pacing_wait_s = wait_ms / 1000
 
     def handle_overdue_failover(self) -> None:
         message = f"the active origin is silent, and no epoch after {self._data_plane.plan.epoch} has replaced it"
@@ -265,6 +284,7 @@ class ChannelFeed:
             self._is_steady = True
 
     def _leave_steady_state(self) -> None:
+        self._is_latest_event_timely = False
         if not self._is_steady or self._steady_feeds is None:
             return
         self._is_steady, row = False, self._steady_feeds.take_row(self._channel)
@@ -379,6 +399,7 @@ class ChannelFeed:
 
     def _report_lateness(self, age_s: float, now_s: float) -> None:
         self.late_delay_ms, self.late_report_end_s = math.ceil(1000 * age_s), now_s + _LATE_REPORT_DURATION_S
+        self._late_channels.add(self._channel)
 
     def _apply_age(self, cohort: Cohort, age_s: float, now_s: float) -> bool:
         """Write the `late` record that must precede data of the age `age_s`. Return whether that data may follow."""
@@ -415,6 +436,10 @@ class ChannelFeed:
         return overload or self._admission.describe_lateness(reason, self.late_delay_ms / 1000)
 
     def _admit_viewers(self, viewers: Collection[Viewer], now_s: float, live_sequence: int | None = None) -> None:
+        if live_sequence is None:  # Only a live frame or a keepalive starts the others.
+            viewers = [each for each in viewers if each.after_sequence is not None or each.keyframe_timeout_s]
+        if not viewers:
+            return
         if self._is_newest_data_late() or self._find_late_delivery() is not None:
             viewers = [viewer for viewer in viewers if viewer.after_sequence is not None]
         frames, end_sequence = self._data_plane.get_buffered_frames(self._channel), self._admission.last_sequence + 1
@@ -505,7 +530,8 @@ class ChannelFeed:
     def _check_stall(self, now_s: float) -> bool:
         """End the streams if their stall deadline has passed. Return whether the channel is still watched."""
         live_time_s = self._progress.live_time_s
-        if now_s >= live_time_s + STALL_TIMEOUT_S and now_s >= self._compute_stall_deadline(live_time_s):
+        is_due = self._cohorts and now_s >= live_time_s + STALL_TIMEOUT_S
+        if is_due and now_s >= self._compute_stall_deadline(live_time_s):
             self._end_stalled_viewers(now_s)
         return self._is_watched
 

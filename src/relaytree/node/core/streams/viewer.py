@@ -48,6 +48,9 @@ class SinkGroup:
     def add_sink(self, sink: Sink) -> None:
         self.sinks[sink] = None
 
+    def activate_sink(self, sink: Sink) -> None:
+        """The response of `sink` has started, so the group's output may include it from now on."""
+
     def remove_sink(self, sink: Sink) -> None:
         del self.sinks[sink]
 
