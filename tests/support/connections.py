@@ -2,9 +2,11 @@
 
 import contextlib
 import os
+import select
 import socket
 from collections import defaultdict
 
+from relaytree.node.core.buffers.channel_table import ChannelTable
 from relaytree.node.core.buffers.send_queue import RangeTable
 from relaytree.node.io.connections import PlainConnection
 from relaytree.node.io.reader import BatchReader
@@ -40,8 +42,20 @@ class Reader(BatchReader):
     """Also its handler."""
 
     def __init__(self) -> None:
-        super().__init__(ReceiveArena(), self)
+        self.epoll = select.epoll()
+        super().__init__(self.epoll.fileno(), ReceiveArena(), ChannelTable(), self)
         self.ended_descriptors, self._received_data = [], defaultdict(bytes)
+
+    def add_connection(self, state) -> None:
+        self.epoll.register(state.descriptor, select.EPOLLIN)
+        super().add_connection(state)
+
+    def remove_connection(self, state) -> None:
+        self.epoll.unregister(state.descriptor)
+        super().remove_connection(state)
+
+    def handle_routed_frames(self, _block, size, watched_count, _flags) -> None:
+        assert size == watched_count == 0
 
     def handle_read(self, descriptor, block, offset, end, _now_s) -> None:
         self._received_data[descriptor] += block[offset:end]
@@ -53,7 +67,7 @@ class Reader(BatchReader):
         """Return what one poll reads of each `SocketState`."""
         for state in states:
             self.add_connection(state)
-        self.read_connections([(state.descriptor, 0) for state in states], 0.0)
+        self.read_connections(0.0)
         for state in states:
             self.remove_connection(state)
         return [self._received_data.pop(state.descriptor, b"") for state in states]

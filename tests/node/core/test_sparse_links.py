@@ -58,6 +58,28 @@ def test_leaf_wakes_up_for_little_more_than_its_frames_and_an_idle_standby_never
     assert all((sink.gaps, sink.refusal) == ([], None) and sink.max_delay_s < DELAY_BOUND_S for sink in sinks)
 
 
+def test_checks_of_an_unsettled_node_skip_its_unchanged_links(monkeypatch):
+    overlay, _ = start_overlay(3)
+    core, counts = overlay.get_process(RELAY).core, Counter()
+    for target, name in [
+        (core.links, "check_links"),
+        (core.links.incoming, "_check_deadlines"),
+        (core.links.outgoing, "_check_link"),
+    ]:
+
+        def count_call(*arguments, name=name, original=getattr(target, name)):  # noqa: B008
+            counts[name] += 1
+            return original(*arguments)
+
+        monkeypatch.setattr(target, name, count_call)
+    for _ in range(500):
+        core.state.checks.request_check(core.state.clock())
+        core.state.environment.schedule_processing()
+        overlay.network.run_for(0.02)
+    assert counts["check_links"] >= 200
+    assert counts["_check_deadlines"] <= 30 and counts["_check_link"] <= 15
+
+
 @pytest.mark.parametrize("seed", range(5))
 @pytest.mark.parametrize(("fps", "max_silence_s"), [(5, 0.5), (30, 0.27)])
 def test_paused_parent_is_suspected_in_time(seed, fps, max_silence_s):

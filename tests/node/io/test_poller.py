@@ -8,6 +8,7 @@ from unittest.mock import MagicMock
 
 import pytest
 
+from relaytree.node.core.update_queue import UpdateQueue
 from relaytree.node.io import poller
 from relaytree.node.io.reader import BatchReader
 from relaytree.node.io.tick import SchedulerTimes
@@ -23,7 +24,7 @@ class BusyRelay(BatchReader):
     """A real `Poller` on a clock that only work advances. Its links' input takes `forwarding_share` of the time."""
 
     def __init__(self, forwarding_share: float, monkeypatch) -> None:
-        super().__init__(MagicMock(), MagicMock())
+        super().__init__(-1, MagicMock(), MagicMock(), MagicMock())
         self.check_duration_s = self._check_time_s = 0.0  # The core has work of this duration in each check.
         self.time_s = self.idle_time_s = self._read_time_s = self.max_lag_s = 0.0
         self.poll_count, self.has_unread_input, self._forwarding_share = 0, False, forwarding_share
@@ -63,12 +64,13 @@ class BusyRelay(BatchReader):
             self.idle_time_s += ITERATION_DURATION_S
             await asyncio.sleep(0)
 
-    def read_connections(self, _events, now_s: float) -> None:
+    def read_connections(self, now_s: float) -> bool:
         lag_s, max_input_s = now_s - self._read_time_s, self.compute_max_size() / INPUT_BYTES_PER_S
         self.max_lag_s, self.has_unread_input = max(self.max_lag_s, lag_s), lag_s > max_input_s
         self._read_time_s += min(lag_s, max_input_s)
         self.time_s += self._forwarding_share * min(lag_s, max_input_s)
         self.poll_count += 1
+        return True
 
     def _process_events(self) -> float:
         if self.time_s >= self._check_time_s:
@@ -133,7 +135,10 @@ def test_saturated_relay_runs_several_short_iterations_between_two_polls(monkeyp
 def test_origin_reads_its_publishers_in_each_poll_and_never_blocks(has_unread_input, expected_counts, monkeypatch):
     """LM1 and LM5. The clock of `BusyRelay` has no `sleep`, and advances with each iteration of the event loop."""
     origin, read_times_s = BusyRelay(0.01, monkeypatch), []
-    origin._core.state.updates, origin._core.plan.directory.nodes.__getitem__.return_value.role = [], "origin"
+    origin._core.state.updates, origin._core.plan.directory.nodes.__getitem__.return_value.role = (
+        UpdateQueue(None, None),
+        "origin",
+    )
 
     def read_publishers() -> bool:
         read_times_s.append(origin.time_s)

@@ -52,7 +52,7 @@ def test_poll_after_other_work_reads_more_until_its_duration_is_over(round_durat
     reader = Reader()
     for _ in range(10):
         reader.adjust_poll_size(0.1)
-    reader.start_poll(other_duration_s=1.0)
+    reader.other_duration_s = 1.0
     with contextlib.ExitStack() as stack:
         pairs = [stack.enter_context(connect_local_sockets()) for _ in range(10)]
         for _, peer_socket in pairs:
@@ -71,7 +71,7 @@ def test_connection_that_a_handler_removes_is_not_read_again():
             peer_socket.sendall(b"data")
         reader._arena.take_data(reader._arena.max_offset, now_s=0.0)
         reader.handle_read = lambda *_: reader.remove_connection(states[1])
-        reader.read_connections([(state.descriptor, 0) for state in states], now_s=0.0)
+        reader.read_connections(now_s=0.0)
         assert last_socket.recv(10) == b"data"
         with pytest.raises(BlockingIOError):
             first_socket.recv(10)

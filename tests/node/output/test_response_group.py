@@ -20,7 +20,7 @@ def measure_cpu_time_per_stream_s(stream_count: int) -> float:
         if isinstance(command, SetGroup):
             (members.remove if command.group_id is None else members.add)(command.connection_id)
 
-    queue = SimpleNamespace(add_command=apply_command, write_records=lambda _command: receivers.append(sorted(members)))
+    queue = SimpleNamespace(add_command=apply_command, write_records=lambda *_, **__: receivers.append(sorted(members)))
     group, frame = ResponseGroup(FrameRouter(queue), lambda _frame: (0, 400_000)), create_frame(1, 0)
     worker, counters = SimpleNamespace(queue=queue), StreamCounters()
     transports = [SimpleNamespace(connection_id=index, worker=worker) for index in range(stream_count)]
@@ -45,7 +45,7 @@ async def test_cost_of_adding_and_removing_a_stream_does_not_grow_with_the_group
 
 async def test_packager_gets_each_steady_frame_once_beside_streams_that_come_and_go() -> None:
     packaged_frames, frames = [], [create_frame(sequence, 0) for sequence in range(1, 5)]
-    queue = SimpleNamespace(add_command=lambda _command: None, write_records=lambda _command: None)
+    queue = SimpleNamespace(add_command=lambda _command: None, write_records=lambda *_, **__: None)
     router, packager = FrameRouter(queue), Mock(write_frame=packaged_frames.append)
     group = ResponseGroup(router, lambda _frame: (0, 400_000))
     response = RecordResponse(SimpleNamespace(connection_id=0, worker=SimpleNamespace(queue=queue)), StreamCounters())

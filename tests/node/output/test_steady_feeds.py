@@ -9,6 +9,7 @@ import pytest
 from relaytree.model.records import KEYFRAME_FLAG
 from relaytree.model.refusal import Refusal
 from relaytree.node.core.streams.feed import ChannelFeed
+from relaytree.node.core.streams.rate_meter import RateMeter
 from relaytree.node.core.streams.steady_feeds import SteadyFeeds, SteadyRow
 from relaytree.node.core.streams.viewer import SinkGroup, Viewer
 from relaytree.node.core.wire import encode_frame
@@ -123,10 +124,10 @@ def test_viewers_get_the_same_output_at_the_same_times(delay_bound_ms: int) -> N
 
 
 def test_frames_of_a_batch_keep_the_order_of_their_channel() -> None:
-    written_records = []
+    written_records, meter = [], RateMeter()
     steady_feeds = SteadyFeeds(lambda: 10.0, lambda _data, records: written_records.extend(records))
     for channel in (0, 2):
-        steady_feeds.add_row(channel, SteadyRow(7, 9.99, 9.9, 0, 100 + channel, 0, 0.4, 0.2, 0, 1 << 60, 1 << 60))
+        steady_feeds.add_row(channel, SteadyRow(7, 9.99, 9.9, 0, 100 + channel, 0, 0.4, 0.2, meter.address))
     # Channel 0 has a late frame, 1 is not steady, and 3 has no row.
     fields = [(0, 7, 9.9), (2, 7, 9.9), (0, 8, 9.5), (1, 0, 9.9), (0, 9, 9.9), (3, 7, 9.9), (2, 8, 9.9)]
     frames = [
@@ -140,11 +141,12 @@ def test_frames_of_a_batch_keep_the_order_of_their_channel() -> None:
         for group_id, index in [(100, 0), (102, 1), (102, 6)]
         for value in (group_id, index * size + RECORD_OFFSET, size - RECORD_OFFSET, 9_900_000, 400_000)
     ]
-    assert steady_feeds.take_row(2)[:4] == (9, 10.0, 9.9, 2 * size)
+    assert steady_feeds.take_row(2)[:4] == (9, 10.0, 9.9, 2)
+    assert meter.size_bytes == 3 * size
 
 
 def test_offset_outside_the_buffer_raises_an_error() -> None:
-    steady_feeds = SteadyFeeds(lambda: 10.0, lambda _data, _records: None)
-    steady_feeds.add_row(0, SteadyRow(7, 9.99, 9.9, 0, 0, 0, 0.4, 0.2, 0, 1 << 60, 1 << 60))
+    steady_feeds, meter = SteadyFeeds(lambda: 10.0, lambda _data, _records: None), RateMeter()
+    steady_feeds.add_row(0, SteadyRow(7, 9.99, 9.9, 0, 0, 0, 0.4, 0.2, meter.address))
     with pytest.raises(IndexError):
         steady_feeds.write_frames(encode_frame(0, 0, 0, 7, 0, b"")[:20], array("q", [0]))

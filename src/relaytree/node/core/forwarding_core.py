@@ -111,7 +111,7 @@ class ForwardingCore:
         """Act on everything since the last call, and write to the connections. Return the time of the next call."""
         node, now_s = self.state, self.observe_time()
         if not self.has_unread_input:
-            self._poll_interval_s, self._poll_time_s = min(self._poll_interval_s, now_s - self._poll_time_s), now_s
+            self.record_poll(now_s)
         if now_s >= node.checks.earliest_time_s:
             self._run_checks(now_s)
         if self.links.incoming.reconnect_times_s:
@@ -128,6 +128,12 @@ class ForwardingCore:
         if flush_delay_s < math.inf or node.spare_polls or self.links.incoming.partial_links:
             node.checks.request_check(now_s)
         return min(now_s + flush_delay_s, node.checks.deadline_s, *self.links.incoming.reconnect_times_s.values())
+
+    def record_poll(self, now_s: float) -> None:
+        """Note a poll that has read all input. One that has found only steady frames requires no other call."""
+        interval_s, self._poll_time_s = now_s - self._poll_time_s, now_s
+        if interval_s < self._poll_interval_s:
+            self._poll_interval_s = interval_s
 
     def record_cpu_times(self, times: CpuTimes, now_s: float) -> None:
         self._shedder.record_cpu_times(times, now_s)

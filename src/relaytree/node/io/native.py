@@ -4,6 +4,7 @@ Kernels refer to each function by a symbol, so their machine code can be cached.
 """
 
 import ctypes
+import platform
 import ssl  # noqa: F401  It loads the interpreter's own libcrypto, which is then found by its name.
 from typing import Any
 
@@ -11,6 +12,8 @@ import llvmlite.binding  # type: ignore[import-untyped]
 from numba import types
 
 _CRYPTO_LIBRARY_NAMES = "libcrypto.so.4", "libcrypto.so.3", "libcrypto.so.1.1"
+# The size of `struct epoll_event`, and the offset of its descriptor, in 32-bit integers. Only x86 packs it.
+EPOLL_EVENT_LENGTH, EPOLL_DESCRIPTOR_INDEX = (3, 1) if platform.machine() == "x86_64" else (4, 2)
 _SYMBOL_PREFIX = "relaytree_"
 _int, _word = types.int32, types.intp
 
@@ -39,6 +42,7 @@ def _declare_function(library: ctypes.CDLL, name: str, signature: Any) -> Any:
 
 
 clock_gettime = _declare_function(libc, "clock_gettime", _int(_int, _word))
+epoll_wait = _declare_function(libc, "epoll_wait", _int(_int, _word, _int, _int))
 errno_location = _declare_function(libc, "__errno_location", types.CPointer(_int)())  # type: ignore[no-untyped-call]
 memmove = _declare_function(libc, "memmove", _word(_word, _word, _word))
 pthread_mutex_lock = _declare_function(libc, "pthread_mutex_lock", _int(_word))

@@ -15,6 +15,7 @@ from collections.abc import Callable
 
 import structlog
 
+from relaytree.node.core.forwarding.frames import deliver_frames
 from relaytree.node.core.forwarding_core import ForwardingCore
 from relaytree.node.core.links.cpu_pressure import CpuTimes
 from relaytree.node.core.state import IncomingLink, OutgoingLink
@@ -22,6 +23,7 @@ from relaytree.node.core.wire import LinkProtocolError
 from relaytree.node.io.collection_pause import CollectionPause
 from relaytree.node.io.connections import READ_EVENTS, PlainConnection
 from relaytree.node.io.host_load import read_host_load
+from relaytree.node.io.read_kernel import HAS_OUTPUT, HAS_REST
 from relaytree.node.io.reader import BatchReader
 from relaytree.node.io.receive_arena import ReceiveArena
 from relaytree.node.io.tick import (
@@ -59,7 +61,7 @@ class Poller:
         self._epoll = select.epoll()
         self._registrations: dict[int, tuple[PlainConnection, IncomingLink | OutgoingLink]] = {}  # By descriptor.
         self.arena = ReceiveArena()
-        self._reader = BatchReader(self.arena, self)
+        self._reader = BatchReader(self._epoll.fileno(), self.arena, core.state.channel_table, self)
         self.writer = BatchWriter(core.state.channel_table.ranges, count_available_cpus())
         self._timer: asyncio.Handle | None = None
         self._timer_time_s = math.inf
@@ -68,7 +70,11 @@ class Poller:
         self._request_time_s = 0.0  # The same for `schedule_poll`, which waits for no sparse node's tick.
         self._ticks, self._min_ticks = TickController(), compute_min_ticks(0.0)
         self._forwarding_end_s = 0.0  # The previous poll's start, plus the duration of its reads and writes.
-        self._cpu_time_s: float | None = None  # At the end of the previous poll, unless the core was settled.
+        self._cpu_time_s: float | None = None  # At the end of the previous `_finish_poll`, unless the core was settled.
+        # Until then, a poll that finds only steady frames skips the core, and repeats the previous ticks.
+        self._steady_end_s = self._steady_tick_s = self._steady_request_tick_s = 0.0
+        self._steady_check_time_s = 0.0  # The `deadline_s` of the checks from which that time is derived.
+        self._steady_poll_count = 0  # Since `_cpu_time_s`.
         self._request_count = 0  # Calls of `schedule_poll` since the previous poll.
         self._yield_count, self._yield_end_cpu_time_s = 0, 0.0
         self._collection_pause = CollectionPause()
@@ -98,7 +104,7 @@ class Poller:
         self._epoll.register(descriptor, select.EPOLLIN)
 
     def schedule_poll(self) -> None:
-        self._request_count += 1
+        self._request_count, self._steady_end_s = self._request_count + 1, 0.0
         if self._timer_time_s > self._request_time_s and not self._is_closed:
             self._set_timer(self._request_time_s)
 
@@ -147,16 +153,34 @@ class Poller:
         self._poll_connections()
 
     def _poll_connections(self) -> None:
-        has_unread_publishers = self._read_publishers is not None and self._read_publishers()
-        core, now_s = self._core, self._core.observe_time()
-        if now_s >= self._ticks.adjustment_time_s:
-            self.measure_load(now_s)
-        self.poll_time_s, self._interim_flush_time_s = now_s, math.inf
-        self._reader.start_poll(now_s - self._forwarding_end_s)
-        has_events, read_end_s = self._handle_events(now_s), time.monotonic()
+        has_unread_publishers = False
+        if (now_s := time.monotonic()) >= self._steady_end_s:
+            has_unread_publishers = self._read_publishers is not None and self._read_publishers()
+            now_s, self._interim_flush_time_s = self._core.observe_time(), math.inf
+            if now_s >= self._ticks.adjustment_time_s:
+                self.measure_load(now_s)
+        self.poll_time_s, self._reader.other_duration_s = now_s, now_s - self._forwarding_end_s
+        has_events = self._reader.read_connections(now_s)
+        if not (has_events and self._finish_steady_poll(now_s)):
+            self._finish_poll(has_events, has_unread_publishers, now_s)
+
+    def _finish_steady_poll(self, poll_time_s: float) -> bool:
+        """Set the timer and return True, unless the poll or anything since the previous one requires the core."""
+        node, now_s, next_poll_time_s = self._core.state, time.monotonic(), poll_time_s + self._steady_tick_s
+        has_work = node.updates.requests or node.pending_outboxes or node.checks.deadline_s < self._steady_check_time_s
+        if now_s >= self._steady_end_s or now_s >= next_poll_time_s or has_work:
+            return False
+        self._core.record_poll(now_s)
+        self._forwarding_end_s, self._request_time_s = now_s, poll_time_s + self._steady_request_tick_s
+        self._next_poll_time_s, self._steady_poll_count = next_poll_time_s, self._steady_poll_count + 1
+        self._set_timer(next_poll_time_s)
+        return True
+
+    def _finish_poll(self, has_events: bool, has_unread_publishers: bool, now_s: float) -> None:
+        core, read_end_s, self._steady_end_s = self._core, time.monotonic(), 0.0
         if read_end_s > now_s + SUSPICION_TIMEOUT_S:  # The process was paused, and children may have left.
-            self._handle_events(core.observe_time())
-        self.has_unread_input = core.has_unread_input = has_events and self._reader.has_unread_input
+            self._reader.read_connections(core.observe_time())
+        self.has_unread_input = core.has_unread_input = self._reader.has_unread_input
         deadline_s = core.process_events()
         if core.state.checks.is_settled and not core.state.channel_deadlines_s:
             tick_s, burst_s, self._cpu_time_s = self._ticks.tick_s, POLL_BURST_COUNT * MIN_TICK_S, None
@@ -170,16 +194,17 @@ class Poller:
         else:
             tick_s = max_tick_s = self._compute_tick_s(now_s)
             burst_s = POLL_BURST_COUNT * tick_s
-        duration_s, has_backlog = time.monotonic() - now_s, self.has_unread_input or bool(core.state.updates)
+        duration_s, has_updates = time.monotonic() - now_s, bool(core.state.updates)
         forwarding_duration_s = duration_s - (core.links.flush_start_s - read_end_s)
         self._forwarding_end_s = now_s + forwarding_duration_s
         self._reader.adjust_poll_size(forwarding_duration_s)
-        self._collection_pause.update_collector(bool(core.state.updates), now_s)
-        if has_backlog := has_backlog or has_unread_publishers:
+        self._collection_pause.update_collector(has_updates, now_s)
+        if has_backlog := self.has_unread_input or has_updates or has_unread_publishers:
             tick_s = max_tick_s = burst_s = 0.0
         self._yield_count = _YIELDED_ITERATION_COUNT if duration_s > max_tick_s else 0
         if self._yield_count:
             self._yield_end_cpu_time_s = time.thread_time() + _MAX_YIELDED_CPU_TIME_S
+        self._steady_poll_count = 0
         is_ticking, request_count, self._request_count = False, self._request_count, 0
         if has_events or request_count or has_backlog:
             self._next_poll_time_s = max(self._next_poll_time_s, now_s - burst_s) + max_tick_s
@@ -191,13 +216,22 @@ class Poller:
         self._request_time_s = min(self._next_poll_time_s, now_s + tick_s)
         if is_ticking:
             self._set_timer(self._next_poll_time_s)
+            if not (has_backlog or self._read_publishers or core.state.holding_links):
+                self._allow_steady_polls(tick_s, max(tick_s, max_tick_s), deadline_s)
         elif (deadline_s := max(deadline_s, now_s + tick_s)) != self._timer_time_s:
             self._set_timer(deadline_s)
 
+    def _allow_steady_polls(self, request_tick_s: float, tick_s: float, deadline_s: float) -> None:
+        checks = self._core.state.checks
+        self._steady_end_s = min(deadline_s - tick_s, checks.earliest_time_s, self._ticks.adjustment_time_s)
+        self._steady_request_tick_s, self._steady_tick_s = request_tick_s, tick_s
+        self._steady_check_time_s = checks.deadline_s
+
     def _compute_tick_s(self, poll_time_s: float) -> float:
-        # The CPU time since the previous poll includes the writes to viewers, which follow each poll.
+        # The CPU time of a poll includes the writes to viewers, which follow it.
         previous_cpu_time_s, self._cpu_time_s = self._cpu_time_s, time.thread_time()
         cpu_duration_s = 0.0 if previous_cpu_time_s is None else self._cpu_time_s - previous_cpu_time_s
+        cpu_duration_s /= 1 + self._steady_poll_count
         is_waiting = self._core.is_awaiting_answer() or self._core.is_awaiting_tokens()
         tick_s = max(self._ticks.tick_s, self._min_ticks.dense_s, EXTENDED_TICK_S)
         tick_s = self._min_ticks.waiting_s if is_waiting else tick_s
@@ -208,13 +242,19 @@ class Poller:
             return self._min_ticks.waiting_s
         return tick_s
 
-    def _handle_events(self, now_s: float) -> bool:
-        """Return whether any connection had an event."""
-        if events := self._epoll.poll(0):
-            self._reader.read_connections(events, now_s)
-        return bool(events)
-
     # ReadHandler.
+
+    def handle_routed_frames(self, block: memoryview, size: int, watched_count: int, flags: int) -> None:
+        node, now_s = self._core.state, self.poll_time_s
+        node.counters.received_bytes += size
+        if flags & HAS_REST:
+            self._steady_end_s = 0.0
+        if flags & HAS_OUTPUT and now_s < self._steady_end_s:
+            delay_s = self._core.links.outgoing.flush_links(time.monotonic(), read_time_s=now_s)
+            if delay_s < math.inf:
+                self._steady_end_s = 0.0
+        if watched_count:
+            deliver_frames(node, block, node.channel_table.watched_offsets[:watched_count])
 
     def handle_source_reads(self, block: memoryview, reads: "array[int]", now_s: float) -> None:
         try:

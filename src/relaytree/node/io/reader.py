@@ -3,15 +3,26 @@
 import time
 from array import array
 from bisect import bisect_left
-from collections.abc import Sequence
-from itertools import chain
 from select import EPOLLOUT
 from typing import Protocol
 
 import numpy as np
 
+from relaytree.node.core.buffers.channel_table import ChannelTable
 from relaytree.node.core.buffers.steady_kernel import READ_FIELD_COUNT
-from relaytree.node.io.read_kernel import CIPHERTEXT_BUFFER_SIZE, CLOSED, EVENT_FIELD_COUNT, HAS_MORE, read_sockets
+from relaytree.node.core.forwarding.stale_frames import MIN_SILENCE_S
+from relaytree.node.io.read_kernel import (
+    CIPHERTEXT_BUFFER_SIZE,
+    CLOSED,
+    EVENT_FIELD_COUNT,
+    HAS_EVENTS,
+    HAS_MORE,
+    HAS_OUTPUT,
+    HAS_REST,
+    NEW_POLL,
+    ReaderState,
+    read_sockets,
+)
 from relaytree.node.io.receive_arena import MIN_READ_SIZE, ReceiveArena
 from relaytree.node.io.socket_state import SocketState
 
@@ -27,8 +38,11 @@ _MIN_SIZE_FACTOR, _MAX_SIZE_FACTOR = 0.5, 1.25  # One long poll, as for an epoch
 class ReadHandler(Protocol):
     """Its methods may remove connections. Those with a descriptor may then get one that was just removed."""
 
+    def handle_routed_frames(self, block: memoryview, size: int, watched_count: int, flags: int) -> None:
+        """Take the result of `read_sockets`. This precedes the other calls for the same bytes."""
+
     def handle_source_reads(self, block: memoryview, reads: "array[int]", now_s: float) -> None:
-        """`reads` has a row of `steady_kernel` for each connection with a `link_address`."""
+        """`reads` has a row of `steady_kernel` for each connection with a `link_address` that has other bytes."""
 
     def handle_read(self, descriptor: int, block: memoryview, offset: int, end: int, now_s: float) -> None:
         """For each other connection."""
@@ -40,14 +54,21 @@ class ReadHandler(Protocol):
 
 
 class BatchReader:
-    def __init__(self, arena: ReceiveArena, handler: ReadHandler) -> None:
-        self._arena, self._handler = arena, handler
+    def __init__(self, epoll_descriptor: int, arena: ReceiveArena, table: ChannelTable, handler: ReadHandler) -> None:
+        """The connections are registered at `epoll_descriptor`. The events of one more descriptor are skipped."""
+        self._arena, self._table, self._handler = arena, table, handler
         self._ciphertext = np.empty(CIPHERTEXT_BUFFER_SIZE, np.uint8)
-        self._ciphertext_address = self._ciphertext.ctypes.data
+        self._state = state = ReaderState()
+        state.epoll_descriptor, state.ciphertext_address = epoll_descriptor, self._ciphertext.ctypes.data
+        state.max_silence_s, state.next_request, self._state_address = MIN_SILENCE_S, NEW_POLL, state.address
+        state.poll_size = self._poll_size = _MAX_POLL_SIZE  # What the node forwards in `_POLL_DURATION_S`.
         self._descriptors, self._state_addresses = array("q"), array("q")  # In the order of the descriptors.
-        self._reads, self._events = array("q"), array("q")  # With a row for each connection.
-        self._poll_size = _MAX_POLL_SIZE  # What the node forwards in `_POLL_DURATION_S`.
-        self._max_duration_s = _POLL_DURATION_S  # Of the present poll.
+        # With a row for each connection, and one more.
+        self._requests, self._reads = array("q", [0, 0]), array("q", [0] * READ_FIELD_COUNT)
+        self._events = array("q", [0] * EVENT_FIELD_COUNT)
+        self._arrays = self._requests, self._descriptors, self._state_addresses, self._reads, self._events
+        # The time between the previous poll's start and the present one's that was not spent on reads and writes.
+        self.other_duration_s = 0.0
         self.has_unread_input = False  # The latest poll has reached its size.
 
     def add_connection(self, state: SocketState) -> None:
@@ -55,7 +76,8 @@ class BatchReader:
         index = bisect_left(self._descriptors, state.descriptor)
         self._descriptors.insert(index, state.descriptor)
         self._state_addresses.insert(index, state.address)
-        if len(self._reads) < READ_FIELD_COUNT * len(self._descriptors):
+        if len(self._requests) <= 2 * len(self._descriptors):
+            self._requests.extend((0, 0))
             self._reads.extend([0] * READ_FIELD_COUNT)
             self._events.extend([0] * EVENT_FIELD_COUNT)
 
@@ -63,67 +85,86 @@ class BatchReader:
         index = self._descriptors.index(state.descriptor)
         del self._descriptors[index], self._state_addresses[index]
 
-    def start_poll(self, other_duration_s: float) -> None:
-        """`other_duration_s` is the time since the previous poll's start that was not spent on its reads and writes."""
-        duration_s = _FORWARDING_TIME_RATIO * other_duration_s
-        self._max_duration_s = min(max(duration_s, _POLL_DURATION_S), _MAX_POLL_DURATION_S)
-
     def compute_max_size(self) -> int:
         """Return how many bytes the present poll may read."""
-        return int(self._poll_size * self._max_duration_s / _POLL_DURATION_S)
+        return int(self._poll_size * self._compute_max_duration_s() / _POLL_DURATION_S)
 
     def adjust_poll_size(self, duration_s: float) -> None:
         """`duration_s` is that of the latest poll's reads and writes. A smaller poll would shorten no other work."""
-        if duration_s > self._max_duration_s or self._poll_size < _MAX_POLL_SIZE:
-            factor = self._max_duration_s / max(duration_s, self._max_duration_s / _MAX_SIZE_FACTOR)
+        if duration_s > _POLL_DURATION_S or self._poll_size < _MAX_POLL_SIZE:
+            max_duration_s = self._compute_max_duration_s()
+            factor = max_duration_s / max(duration_s, max_duration_s / _MAX_SIZE_FACTOR)
             size = int(self._poll_size * max(factor, _MIN_SIZE_FACTOR))
-            self._poll_size = min(max(size, _MIN_POLL_SIZE), _MAX_POLL_SIZE)
+            self._state.poll_size = self._poll_size = min(max(size, _MIN_POLL_SIZE), _MAX_POLL_SIZE)
 
-    def read_connections(self, events: Sequence[tuple[int, int]], now_s: float) -> None:
-        """`events` is from epoll. All connections get an equal share of `_poll_size`, and then of the rest.
+    def read_connections(self, now_s: float) -> bool:
+        """Return whether any descriptor had an event. All get an equal share of `_poll_size`, and then of the rest.
 
         A longer poll ends after its duration too, because a burst of replays costs far more than `_poll_size` implies.
         """
-        arena, handler, remaining_size = self._arena, self._handler, self.compute_max_size()
-        extra_size, end_time_s = remaining_size - self._poll_size, time.monotonic() + self._max_duration_s
-        requests, max_size = array("q", chain.from_iterable(events)), max(self._poll_size // len(events), MIN_READ_SIZE)
+        arena, table, handler, start_time_s = self._arena, self._table, self._handler, time.monotonic()
+        staged_buffers, read_size = table.ranges.buffers, 0
         unfinished_requests: list[int] = []
-        ended_descriptors = []
-        while requests:
+        ended_descriptors: list[int] = []
+        while True:
             block, offset = arena.view, arena.offset
-            count, end, reads_end, events_end = read_sockets(
-                requests,
-                self._descriptors,
-                self._state_addresses,
-                arena.address,
-                len(block),
+            flags, end, routed_size, watched_count = read_sockets(
+                self._state_address,
+                self._arrays,
+                table.kernel_arrays,
+                block,
                 offset,
                 arena.max_offset,
-                max_size,
-                self._ciphertext_address,
-                self._reads,
-                self._events,
+                table.store_buffer(block),
+                len(staged_buffers),
+                now_s,
             )
-            remaining_size -= end - offset
+            if flags & HAS_OUTPUT:
+                staged_buffers.append(block)
+            read_size += end - offset
             arena.take_data(end - offset, now_s)
-            if reads_end:
-                handler.handle_source_reads(block, self._reads[:reads_end], now_s)
-            for row in range(0, events_end, EVENT_FIELD_COUNT):
-                descriptor, event_mask, offset, end, result = self._events[row : row + EVENT_FIELD_COUNT]
-                if event_mask & EPOLLOUT:
-                    handler.handle_writable(descriptor)
-                if offset < end:
-                    handler.handle_read(descriptor, block, offset, end, now_s)
-                if result == HAS_MORE:
-                    unfinished_requests += descriptor, event_mask
-                elif result == CLOSED:
-                    ended_descriptors.append(descriptor)
-            del requests[: 2 * count]
-            if not requests and unfinished_requests:
-                size = min(remaining_size - extra_size * (time.monotonic() > end_time_s), self._poll_size)
-                if size > 0:
-                    requests, unfinished_requests = array("q", unfinished_requests), []
-                    max_size = max(2 * size // len(requests), MIN_READ_SIZE)
+            handler.handle_routed_frames(block, routed_size, watched_count, flags)
+            if flags & HAS_REST and self._handle_rest(block, unfinished_requests, ended_descriptors, now_s):
+                continue
+            if not (unfinished_requests and self._repeat_requests(unfinished_requests, read_size, start_time_s)):
+                break
         self.has_unread_input = bool(unfinished_requests)
         for descriptor in ended_descriptors:
             handler.handle_end(descriptor)
+        return flags & HAS_EVENTS > 0
+
+    def _compute_max_duration_s(self) -> float:
+        return min(max(_FORWARDING_TIME_RATIO * self.other_duration_s, _POLL_DURATION_S), _MAX_POLL_DURATION_S)
+
+    def _handle_rest(
+        self, block: memoryview, unfinished_requests: list[int], ended_descriptors: list[int], now_s: float
+    ) -> bool:
+        """Pass on the rows that `read_sockets` has left, and extend both lists. Return whether it has left requests."""
+        state, handler = self._state, self._handler
+        if state.reads_start < state.reads_end:
+            handler.handle_source_reads(block, self._reads[state.reads_start : state.reads_end], now_s)
+        for row in range(0, state.events_end, EVENT_FIELD_COUNT):
+            descriptor, event_mask, offset, end, result = self._events[row : row + EVENT_FIELD_COUNT]
+            if event_mask & EPOLLOUT:
+                handler.handle_writable(descriptor)
+            if offset < end:
+                handler.handle_read(descriptor, block, offset, end, now_s)
+            if result == HAS_MORE:
+                unfinished_requests += descriptor, event_mask
+            elif result == CLOSED:
+                ended_descriptors.append(descriptor)
+        if state.next_request < state.request_count:
+            return True
+        state.next_request = NEW_POLL
+        return False
+
+    def _repeat_requests(self, requests: list[int], read_size: int, start_time_s: float) -> bool:
+        """If the poll may read more than `read_size`, move `requests` to the next `read_sockets`, and return True."""
+        is_overdue = time.monotonic() > start_time_s + self._compute_max_duration_s()
+        size = min((self._poll_size if is_overdue else self.compute_max_size()) - read_size, self._poll_size)
+        if size > 0:
+            state, self._requests[: len(requests)] = self._state, array("q", requests)
+            state.next_request, state.request_count = 0, len(requests) // 2
+            state.max_size = max(size // state.request_count, MIN_READ_SIZE)
+            requests.clear()
+        return size > 0

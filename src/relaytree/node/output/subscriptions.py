@@ -102,7 +102,7 @@ class SubscriptionService:
         self._invitations = Invitations(self.router, self._feeds, self.subscriptions)
         self.arrivals = ArrivalMonitor()
         self.redirect_notices = RedirectNotices(data_plane.plan, self.arrivals)
-        self._steady_feeds = SteadyFeeds(time.monotonic, pool.router.write_records)
+        self._steady_feeds = SteadyFeeds(time.monotonic, pool.router.write_steady_records)
         pool.get_subscription_cpu_time_s = data_plane.get_subscription_cpu_time_s
         data_plane.set_viewer_load(self)
         data_plane.set_frame_filter(self._steady_feeds.write_frames)

@@ -104,7 +104,20 @@ class FrameRouter:
         return self._release_unused_id(group_id)
 
     def write_records(self, data: Buffer, records: "array[int]") -> None:
+        """Like `write_steady_records`, for a frame that more of its channel may follow in this iteration."""
+        self._share_records(data, records)
+        if records:
+            self._local_queue.write_records(data, records, is_immediate=False)
+
+    def write_steady_records(self, data: Buffer, records: "array[int]") -> None:
         """Implements `steady_feeds.WriteRecords`."""
+        if self._writers or self._process_queue is not None:
+            self._share_records(data, records)
+        if records:
+            self._local_queue.write_records(data, records, is_immediate=True)
+
+    def _share_records(self, data: Buffer, records: "array[int]") -> None:
+        """Pass them to writers and worker processes. Keep in `records` at least those of the local worker."""
         for index in range(0, len(records), FRAME_FIELD_COUNT) if self._writers else ():
             if (write_frame := self._writers.get(records[index])) is not None:
                 offset = records[index + 1]
@@ -119,8 +132,6 @@ class FrameRouter:
             if stored_length:
                 queue.add_command(messages.WriteRecords(stored_records[:stored_length].tolist()))
             del records[local_length:]
-        if records:
-            self._local_queue.write_records(messages.WriteRecords(records.tolist(), memoryview(data)))
 
     def clear_history(self, group_id: int) -> None:
         self._groups[group_id]["stored_count"] = 0

@@ -6,11 +6,11 @@ import re
 import socket
 import time
 from abc import ABC, abstractmethod
+from array import array
 from collections.abc import Callable, Mapping
 from functools import partial
 
 from relaytree.model.refusal import Refusal
-from relaytree.node.core.streams.steady_feeds import FRAME_FIELD_COUNT
 from relaytree.node.interface import RECORD_OFFSET, Buffer
 from relaytree.node.io.child_process import ChildProcess, Descriptors, handle_messages
 from relaytree.node.io.frame_store import FrameStore, identify_frame
@@ -21,7 +21,6 @@ from relaytree.node.workers.worker import Worker
 
 HandleEvents = Callable[["WorkerHandle", list[Event]], None]
 
-_MAX_IMMEDIATE_RECORD_COUNT = 4
 _END_OF_HEADERS = re.compile(rb"[^\r\n]\r?\n\r?\n")
 
 
@@ -65,21 +64,19 @@ class ProcessQueue(CommandQueue):
 class LocalQueue(CommandQueue):
     def __init__(self, worker: Worker) -> None:
         super().__init__(worker.apply_commands)
-        self._worker = worker
+        self._write_records = worker.write_records
         self._cached_records: dict[bytes, RecordReference] = {}
 
     def flush_commands(self) -> None:
         self._cached_records.clear()
         super().flush_commands()
 
-    def write_records(self, command: messages.WriteRecords) -> None:
-        """Many records follow the writes to overlay children. A few do not repay another iteration of the loop."""
-        record_count = len(command.records) // FRAME_FIELD_COUNT
-        if self._batch is None and record_count <= _MAX_IMMEDIATE_RECORD_COUNT and self._worker.is_small():
-            now_s = time.monotonic()
-            self._worker.apply_commands(CommandBatch(now_s, [command], now_s))
+    def write_records(self, data: Buffer, records: "array[int]", is_immediate: bool) -> None:
+        """They require no command unless earlier ones are queued. See `OutputScheduler.write_records`."""
+        if self._batch is None:
+            self._write_records(data, records, is_immediate)
         else:
-            self.add_command(command)
+            self.add_command(messages.WriteRecords(records.tolist(), memoryview(data)))
 
     def share_cached_frame(self, frame: Buffer) -> RecordReference:
         return self._cached_records.setdefault(identify_frame(frame), memoryview(frame)[RECORD_OFFSET:])

@@ -40,7 +40,7 @@ class WorkerLoad:
         self._smoothed_load = 0.0
         self._cost = _INITIAL_COST
         self._late_report_count = 0
-        self._is_lagging = self._has_waiting_starts = False
+        self._is_lagging = self._has_waiting_starts = self._has_backlog = False
 
     def record_report(self, report: Report) -> None:
         is_catching_up = report.min_lag_s < self.lag_s - MAX_ADMISSION_LAG_S
@@ -48,6 +48,7 @@ class WorkerLoad:
         self._smoothed_load += LOAD_SMOOTHING_WEIGHT * (report.live_share * self.streaming_load - self._smoothed_load)
         self._is_lagging = report.min_lag_s > MAX_ADMISSION_LAG_S
         self._has_waiting_starts = report.start_lag_s > MAX_LAG_S
+        self._has_backlog = bool(report.congested_count or report.late_channels) or report.live_share < 1
         weight = self._smoothed_load + _INITIAL_COST_WEIGHT
         min_cost = (1 - _MAX_COST_DECREASE) * self._cost if report.busy_share > 0.8 * MAX_BUSY_SHARE else 0.0
         self._cost = max((report.busy_share + _INITIAL_COST * _INITIAL_COST_WEIGHT) / weight, min_cost)
@@ -87,6 +88,11 @@ class WorkerLoad:
     def is_negligible(self, connection_count: int) -> bool:
         """Return whether the load is so far below `MIN_CAPACITY` that no decision depends on its cost."""
         return max(connection_count, self.admitted_load) < MIN_CAPACITY / 3
+
+    def is_settled(self, connection_count: int) -> bool:
+        """Return whether the cost decides nothing, and the latest report has shown no output that waits."""
+        has_waits = self._is_lagging or self._has_waiting_starts or self._has_backlog
+        return self.project_load(connection_count) < MIN_CAPACITY and not has_waits
 
     def take_overload(self) -> bool:
         """Return whether output has been late for so long, since the previous overload, that load must be removed."""

@@ -12,6 +12,7 @@ from collections import deque
 from collections.abc import Callable, Iterator, Sequence
 
 from relaytree.model.refusal import Refusal
+from relaytree.node.interface import Buffer
 from relaytree.node.io.record_kernels import MAX_SEGMENT_BYTES
 from relaytree.node.timing import GAP_TIMEOUT_S, HEARTBEAT_INTERVAL_S, RECOVERY_BOUND_S
 from relaytree.node.workers.connection import Chunk, Connection, Segment, split_segments
@@ -25,7 +26,7 @@ LOAD_SMOOTHING_WEIGHT = 0.15  # Of each report.
 _MIN_BATCHING_LOAD = 0.3
 _MAX_BATCHING_LOAD = 0.5
 _MAX_UNBATCHED_REQUEST_COUNT = 32  # If more wait, batching frees time for them.
-_SLICE_DURATION_S = 0.002
+_SLICE_DURATION_S, _IMMEDIATE_DURATION_S = 0.002, 0.0004
 _MAX_WAITING_START_COUNT = 2  # With more, no request is read: the live frames of admitted viewers wait behind them.
 _LIVE_TO_BACKGROUND_RATIO = 7  # Of the time, while live output is due.
 _MAX_PAUSE_S = GAP_TIMEOUT_S
@@ -59,8 +60,22 @@ class OutputScheduler:
 
     def add_records(self, memory: memoryview, records: list[int], batch: CommandBatch) -> None:
         """Take the fields of `WriteRecords`. Call `run_slice` afterwards."""
-        self.groups.add_frames(memory, array("q", records), batch, self._batching_s)
+        times_s = batch.time_s, batch.send_time_s, time.monotonic()
+        self.groups.add_frames(memory, array("q", records), *times_s, self._batching_s)
         self._round_time_s = 0.0
+
+    def write_records(self, memory: Buffer, records: "array[int]", is_immediate: bool) -> None:
+        """Like `add_records` and `run_slice`, inside the relay process, whose writes to links may still follow.
+
+        With `is_immediate`, the first writes start at once. A few do not repay another iteration of the loop.
+        """
+        now_s, self._round_time_s = self._observe_time(), 0.0
+        self.groups.add_frames(memory, records, now_s, now_s, now_s, self._batching_s)
+        if is_immediate and self._timer_time_s and not self._due_streams:
+            self._write_groups(now_s, now_s + _IMMEDIATE_DURATION_S)
+        self._busy_duration_s += time.monotonic() - now_s
+        if self._round_time_s < self._timer_time_s:
+            self._set_timer(self._round_time_s)
 
     def add_stream(self, stream: Connection) -> None:
         """Write the chunks of `stream` without holding them. Call `run_slice` afterwards."""
@@ -125,14 +140,8 @@ class OutputScheduler:
         while True:
             while due_streams and self._write_streams(due_streams[0], end_time_s):
                 due_streams.popleft()
-            if due_streams or self._round_time_s > start_time_s:
+            if due_streams or self._round_time_s > start_time_s or not self._write_groups(start_time_s, end_time_s):
                 break
-            result = self.groups.write_groups(start_time_s, end_time_s, self._stale_time_s)
-            if isinstance(result, float):
-                self._round_time_s = result
-                break
-            self._round_streams = result
-            due_streams.append(result)
         now_s, is_due = time.monotonic(), due_streams or self._round_time_s <= start_time_s
         self._busy_duration_s += now_s - start_time_s
         if (self._starting_streams or self._readable_connections) and (now_s >= self._background_time_s or not is_due):
@@ -187,6 +196,16 @@ class OutputScheduler:
             self._background_time_s = now_s + _LIVE_TO_BACKGROUND_RATIO * min(now_s - start_time_s, _SLICE_DURATION_S)
             if now_s >= end_time_s:
                 break
+
+    def _write_groups(self, start_time_s: float, end_time_s: float) -> bool:
+        """Write to steady streams. Return whether a round has added its other streams to `_due_streams`."""
+        result = self.groups.write_groups(start_time_s, end_time_s, self._stale_time_s)
+        if isinstance(result, float):
+            self._round_time_s = result
+            return False
+        self._round_streams = result
+        self._due_streams.append(result)
+        return True
 
     def _write_streams(self, streams: Iterator[Connection], end_time_s: float) -> bool:
         """Return whether the slice has time left. Consecutive streams mostly have the same output."""

@@ -39,6 +39,7 @@ FIRST_REQUEST_TIMEOUT_S = 30.0  # It includes the TLS handshake.
 _EXCESS_REQUEST_TIMEOUT_S = 1.0  # The same above the connection limit, where other clients wait for the descriptor.
 IDLE_PROCESS_TIMEOUT_S = 30.0
 _SMALL_NODE_REPORT_INTERVAL_S = 10 * REPORT_INTERVAL_S  # Each round wakes the process.
+_SETTLED_NODE_REPORT_INTERVAL_S = 5 * REPORT_INTERVAL_S
 _RETAINED_REPORT_COUNT = 24  # Shared memory keeps 2 s of frames, which covers most resumes and keyframe starts.
 # The relay process serves this much load itself before it starts a worker process; less if forwarding keeps it busy.
 MAX_LOCAL_LOAD = MIN_CAPACITY
@@ -403,6 +404,8 @@ class WorkerPool:
         worker.load.record_report(report)
         if worker is self.local_worker:
             self._request_duration_s += report.background_duration_s
+            if self._report_timer is not None and not worker.load.is_settled(len(worker.transports)):
+                self._schedule_reports()
         self.sent_bytes += report.sent_bytes
         self.delay_frame_counts = add_histograms(self.delay_frame_counts, report.delay_frame_counts)
         self.delay_sum_s += report.delay_sum_s
@@ -446,9 +449,16 @@ class WorkerPool:
                     transport.close()
 
     def _schedule_reports(self) -> None:
-        local_worker = self.local_worker
-        is_small = not self.processes and local_worker.load.is_negligible(len(local_worker.transports))
-        time_s = self._loop.time() + (_SMALL_NODE_REPORT_INTERVAL_S if is_small else REPORT_INTERVAL_S)
+        load, connection_count, interval_s = (
+            self.local_worker.load,
+            len(self.local_worker.transports),
+            REPORT_INTERVAL_S,
+        )
+        if not self.processes and load.is_negligible(connection_count):
+            interval_s = _SMALL_NODE_REPORT_INTERVAL_S
+        elif not self.processes and load.is_settled(connection_count):
+            interval_s = _SETTLED_NODE_REPORT_INTERVAL_S
+        time_s = self._loop.time() + interval_s
         if self._report_timer is not None:
             if self._report_timer.when() <= time_s:
                 return

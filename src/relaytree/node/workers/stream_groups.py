@@ -16,10 +16,11 @@ import numpy as np
 
 from relaytree.model.records import RECORD_HEADER
 from relaytree.node.core.streams.steady_feeds import FRAME_FIELD_COUNT
+from relaytree.node.interface import Buffer
 from relaytree.node.stamps import remove_stamp
 from relaytree.node.workers import output_kernels as kernels
 from relaytree.node.workers.connection import Chunk, Connection
-from relaytree.node.workers.messages import CommandBatch, StreamFormat
+from relaytree.node.workers.messages import StreamFormat
 from relaytree.node.workers.output_kernels import CURSOR, RING_LENGTH, STREAM_FIELD_COUNT
 
 _MAX_FRAME_AGE_S = 1.0  # At a report request. The `FrameStore` keeps a frame for over twice as many requests.
@@ -45,7 +46,7 @@ class StreamGroups:
         self._schedule_address: int = self._schedule.ctypes.data
         self._statistics = self._schedule[_STATISTICS]
         self._set_rows(np.zeros(0, kernels.GROUP))
-        self._memories: deque[tuple[float, memoryview]] = deque()  # Of the frames in the rings, with their arrival.
+        self._memories: deque[tuple[float, Buffer]] = deque()  # Of the frames in the rings, with their arrival.
         self._chunks: dict[tuple[int, int, bool, int], Chunk] = {}  # By group, frame number and format.
 
     def add_stream(self, stream: Connection, stream_format: StreamFormat, group_id: int) -> None:
@@ -98,13 +99,15 @@ class StreamGroups:
         group.other_streams[stream] = stream_format
         self._update_row(group)
 
-    def add_frames(self, memory: memoryview, records: "array[int]", batch: CommandBatch, batching_s: float) -> None:
-        """Take the fields of `WriteRecords`."""
-        self._memories.append((batch.time_s, memory))
-        times_s, index = (batch.time_s, batch.send_time_s, time.monotonic(), batching_s), 0
+    def add_frames(
+        self, memory: Buffer, records: "array[int]", time_s: float, send_time_s: float, now_s: float, batching_s: float
+    ) -> None:
+        """Take the fields of `WriteRecords`, and the times of its `CommandBatch`."""
+        self._memories.append((time_s, memory))
+        (address, count), index = self._row_range, 0
         while True:
             result, index = kernels.add_frames(
-                self._schedule_address, *self._row_range, memory, records, index, *times_s
+                self._schedule_address, address, count, memory, records, index, time_s, send_time_s, now_s, batching_s
             )
             if result == kernels.FINISHED:
                 return
@@ -118,10 +121,10 @@ class StreamGroups:
 
     def write_groups(self, now_s: float, end_time_s: float, stale_time_s: float) -> Iterator[Connection] | float:
         """Write to steady streams. Return the other streams of a round, or else when to call this again."""
-        times_s = now_s, end_time_s, stale_time_s, time.time() - time.monotonic()
+        (address, count), wall_offset_s = self._row_range, time.time() - time.monotonic()
         while True:
             result, group_id, index, size, time_s = kernels.write_groups(
-                self._schedule_address, *self._row_range, *times_s
+                self._schedule_address, address, count, now_s, end_time_s, stale_time_s, wall_offset_s
             )
             if result == kernels.SERVE_OTHER_STREAMS:
                 return iter(list(self._groups[group_id].other_streams))

@@ -28,7 +28,6 @@ if TYPE_CHECKING:
 # Keeps a stalled viewer's backlog in the process, where it is measured and shared, instead of in the kernel.
 MAX_UNSENT_KERNEL_BYTES = 128 << 10
 _SAMPLED_SOCKET_COUNT = 16  # Per report.
-_MAX_SMALL_STREAM_COUNT = 16
 MAX_UNREAD_RESPONSE_BYTES = 256 << 20  # Of the relay process's responses that wait for their clients to read.
 MIN_SAMPLED_STREAM_COUNT = 32  # Fewer streams say little about the edge's own network.
 
@@ -53,7 +52,7 @@ class Worker:
         self._connections: dict[int, Connection] = {}
         self._streams: dict[int, Connection] = {}
         self._unread_response_bytes: dict[Connection, int] = {}  # Oldest first.
-        self._groups = self._scheduler.groups
+        self._groups, self.write_records = self._scheduler.groups, self._scheduler.write_records
         self._events: list[Event] = []
         self._is_flush_pending = False
         self._create_session: Callable[[], TlsSession | None] = lambda: None
@@ -72,10 +71,6 @@ class Worker:
                 other_duration_s += time.monotonic()
         scheduler.record_work(time.monotonic() - start_time_s - other_duration_s, other_duration_s)
         scheduler.run_slice()
-
-    def is_small(self) -> bool:
-        """Return whether a frame for every stream would take a negligible time."""
-        return len(self._streams) <= _MAX_SMALL_STREAM_COUNT
 
     def close(self) -> None:
         for connection in list(self._connections.values()):

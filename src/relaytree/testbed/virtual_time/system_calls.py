@@ -1,6 +1,7 @@
 """The C functions with which the compiled code of simulated nodes reaches virtual sockets and the virtual clock."""
 
 import errno
+import itertools
 import os
 import traceback
 from collections.abc import Callable
@@ -8,7 +9,7 @@ from typing import Any
 
 from cffi import FFI
 
-from relaytree.node.io.native import bind_function
+from relaytree.node.io.native import EPOLL_DESCRIPTOR_INDEX, EPOLL_EVENT_LENGTH, bind_function
 from relaytree.testbed.virtual_time.scheduler import Scheduler
 
 _ffi = FFI()
@@ -36,6 +37,12 @@ def bind_system_calls(scheduler: Scheduler) -> None:
         ]
         return call_socket(scheduler.files[descriptor].sendmsg, buffers)
 
+    def list_events(descriptor: int, fields: Any, max_count: int, _timeout_ms: int) -> int:
+        events = scheduler.files[descriptor].poll(0)[:max_count]
+        for start, event in zip(itertools.count(step=EPOLL_EVENT_LENGTH), events):
+            fields[start + EPOLL_DESCRIPTOR_INDEX], fields[start] = event
+        return len(events)
+
     def read_clock(_clock: int, time_fields: Any) -> int:
         time_fields[0], time_fields[1] = divmod(int(1e9 * scheduler.get_monotonic_time_s()), 10**9)
         return 0
@@ -47,6 +54,7 @@ def bind_system_calls(scheduler: Scheduler) -> None:
     functions: list[tuple[str, str, Callable[..., object]]] = [
         ("recv", "ssize_t(int, char *, size_t, int)", receive_bytes),
         ("writev", "ssize_t(int, intptr_t *, int)", write_vectors),
+        ("epoll_wait", "int(int, int32_t *, int, int)", list_events),
         ("clock_gettime", "int(int, int64_t *)", read_clock),
         ("__errno_location", "int *(void)", lambda: error_number),
     ]

@@ -29,13 +29,6 @@ _MAX_BATCH_FRAME_COUNT = 512  # Of the frames that one call of `route_frames` le
 _GROWTH_DIVISOR = 16  # New slots extend about a hundred checkpoints, so they are added in proportion to the old ones.
 
 
-class RoutedFrames(NamedTuple):
-    read_index: int  # Of the first read with a rest.
-    can_continue: bool  # That rest begins with a steady frame, for which there was no room.
-    watched_offsets: "array[int]"  # Of the frames of channels with viewers.
-    listed_offsets: "array[int]"  # Of the frames of channels with a child whose queue is a list.
-
-
 class _Checkpoint(NamedTuple):
     time_s: float
     last_sequences: "array[int]"
@@ -57,8 +50,8 @@ class ChannelTable:
         self.ranges = RangeTable()
         # A row of `_route_size` values for each slot, which is valid only while the channel has a steady source.
         self._routes, self._route_size = array("q", [0] * ROUTE_HEADER_SIZE), ROUTE_HEADER_SIZE
-        self._watched_offsets = array("q", [0]) * _MAX_BATCH_FRAME_COUNT
-        self._listed_offsets = self._watched_offsets[:]
+        self.watched_offsets = array("q", [0]) * _MAX_BATCH_FRAME_COUNT
+        self._listed_offsets = self.watched_offsets[:]
         self.watermarks = array("q", [0])
         self.last_sequences = array("q", [0])
         self.keyframe_sequences = array("q", [0])
@@ -75,6 +68,11 @@ class ChannelTable:
         self._buffer_addresses = array("q")  # Of the first buffers, as far as they were required.
         self._last_buffer: Buffer | None = None  # If it was stored after the last checkpoint.
         self._last_position = self._end_position = 0
+        self.kernel_arrays = (  # Those of `steady_kernel`. They change only in place.
+            *(self.slots, self.steady_sources, self.watermarks, self.last_sequences, self.keyframe_sequences),
+            *(self._tail_sequences, self._staged_positions, self._routes, self.ranges.queues, self.ranges.ranges),
+            self.watched_offsets,
+        )
 
     def allocate_slot(self, channel: int) -> int:
         if not self._free_slots:
@@ -107,8 +105,9 @@ class ChannelTable:
         rows = [queue.row for queue in queues if isinstance(queue, SendQueue)] if queues else []
         route = array("q", [is_watched, len(rows) < len(queues), len(rows), *rows])
         if len(route) > self._route_size:
-            old_routes, old_size, self._route_size = self._routes, self._route_size, 2 * len(route)
-            self._routes, padding = array("q"), array("q", [0] * (self._route_size - old_size))
+            old_routes, old_size, self._route_size = self._routes[:], self._route_size, 2 * len(route)
+            padding = array("q", [0] * (self._route_size - old_size))
+            del self._routes[:]
             for start in range(0, len(old_routes), old_size):
                 self._routes += old_routes[start : start + old_size] + padding
         self._routes[slot * self._route_size : slot * self._route_size + len(route)] = route
@@ -121,34 +120,22 @@ class ChannelTable:
         channel: int = FRAME_ROUTING_HEADER.unpack_from(data, offset)[1]
         return channel < len(self.slots) and self.steady_sources[self.slots[channel]] != NO_NODE
 
-    def route_frames(self, data: Buffer, reads: "array[int]", first_read: int) -> RoutedFrames:
-        """Buffer the next steady frames of `reads`, and stage them for the links. See `steady_kernel`."""
-        ranges = self.ranges
+    def route_frames(
+        self, data: Buffer, reads: "array[int]", first_read: int
+    ) -> tuple[int, bool, "array[int]", "array[int]"]:
+        """Buffer the next steady frames of `reads`, and stage them for the links. See `steady_kernel`.
+
+        Return the index of the first read with a rest; whether that begins with a steady frame, for which there was no
+        room; the offsets of the frames with viewers; and those of the frames with a child whose queue is a list.
+        """
+        ranges, position = self.ranges, self.store_buffer(data)
         read_index, full_slot, watched_count, listed_count = route_frames(
-            data,
-            self.store_buffer(data),
-            ranges.add_buffer(data),
-            reads,
-            first_read,
-            self.slots,
-            self.steady_sources,
-            self.watermarks,
-            self.last_sequences,
-            self.keyframe_sequences,
-            self._tail_sequences,
-            self._staged_positions,
-            self._routes,
-            self._route_size,
-            ranges.queues,
-            ranges.ranges,
-            self._watched_offsets,
-            self._listed_offsets,
+            data, position, ranges.add_buffer(data), reads, first_read, self.kernel_arrays, self._listed_offsets
         )
         if full_slot:
             self.collect_tail(full_slot)
             ranges.reserve_ranges(self._routes[full_slot * self._route_size + QUEUE_COUNT])
-        watched_offsets, listed_offsets = self._watched_offsets[:watched_count], self._listed_offsets[:listed_count]
-        return RoutedFrames(read_index, full_slot > 0, watched_offsets, listed_offsets)
+        return read_index, full_slot > 0, self.watched_offsets[:watched_count], self._listed_offsets[:listed_count]
 
     def collect_tail(self, slot: int) -> "array[int]":
         """Return the positions of the consecutive frames that end at the last sequence number."""
@@ -172,8 +159,11 @@ class ChannelTable:
         self.last_sequences[slot] = self._tail_sequences[slot] = sequence
 
     def store_buffer(self, buffer: Buffer) -> int:
-        """Keep `buffer` until the frames that are known now have expired. Return the position of its first byte."""
-        if buffer is not self._last_buffer:
+        """Keep `buffer` until the frames that are known now have expired. Return the position of its first byte.
+
+        A table without channels keeps nothing.
+        """
+        if buffer is not self._last_buffer and len(self._tails) > len(self._free_slots) + 1:
             self._last_buffer, self._last_position = buffer, self._end_position
             self._buffers.append(buffer)
             self._buffer_positions.append(self._end_position)

@@ -58,6 +58,14 @@ def clear_ranges(queues: Any, queue: int) -> None:
     queues[queue + FIRST] = queues[queue + LAST] = queues[queue + STAGED_SIZE] = 0
 
 
+@compile_function
+def has_queued_bytes(queues: Any) -> bool:
+    for queue in range(0, len(queues), QUEUE_FIELD_COUNT):
+        if queues[queue + STAGED_SIZE] or queues[queue + MESSAGE_SIZE]:
+            return True
+    return False
+
+
 class RangeTable:
     """The staged ranges of all queues of a node, as linked lists. `ranges[0]` is the number of rows in use."""
 

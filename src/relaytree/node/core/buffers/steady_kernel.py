@@ -7,7 +7,7 @@ from typing import Any
 import numpy as np
 
 from relaytree.jit.integers import read_integer
-from relaytree.jit.kernels import compile_kernel
+from relaytree.jit.kernels import compile_function, compile_kernel
 from relaytree.jit.memory import WORDS, SharedRecord, define_fields, get_array_address, view_memory
 from relaytree.model.records import KEYFRAME_FLAG, MAX_FRAME_SIZE_BYTES
 from relaytree.node.core.buffers.send_queue import can_stage_ranges, stage_range
@@ -28,6 +28,8 @@ KIND_OFFSET, CHANNEL_OFFSET, WATERMARK_OFFSET, FLAGS_OFFSET, LENGTH_OFFSET, SEQU
     FRAME_ROUTING_HEADER
 )
 _FRAME_KIND = int(MessageKind.FRAME)
+TABLE_ARRAYS = f"UniTuple({WORDS}, 11)"  # `ChannelTable.kernel_arrays` in the signature of a kernel.
+QUEUES_INDEX = 8  # Of `RangeTable.queues` in them.
 
 
 @define_fields
@@ -44,8 +46,8 @@ class ReceiveState(SharedRecord):
 _RECEIVE_STATE = np.dtype(ReceiveState)
 
 
-@compile_kernel(f"UniTuple(int64, 2)({WORDS}, int64, float64, float64)")
-def record_reads(reads: Any, first_read: int, recent_time_s: float, now_s: float) -> tuple[int, int]:
+@compile_function
+def _record_reads(reads: Any, first_read: int, recent_time_s: float, now_s: float) -> tuple[int, int]:
     """Count the bytes of `reads` and note their time, up to a link that is silent or had none after `recent_time_s`.
 
     Return the index of that read, and the sum of the counted bytes.
@@ -62,6 +64,9 @@ def record_reads(reads: Any, first_read: int, recent_time_s: float, now_s: float
     return len(reads) // READ_FIELD_COUNT, total_size
 
 
+record_reads = compile_kernel(f"UniTuple(int64, 2)({WORDS}, int64, float64, float64)")(_record_reads)
+
+
 @compile_kernel(f"void({WORDS}, {WORDS}, {WORDS})")
 def locate_frames(positions: Any, buffer_positions: Any, buffer_addresses: Any) -> None:
     """Replace `positions` in a `ChannelTable` by addresses."""
@@ -72,38 +77,20 @@ def locate_frames(positions: Any, buffer_positions: Any, buffer_addresses: Any) 
         positions[index] += buffer_addresses[buffer_index] - buffer_positions[buffer_index]
 
 
-@compile_kernel(
-    f"UniTuple(int64, 4)(Buffer(uint8, 1, 'C', readonly=True), int64, int64, {WORDS}, int64, "
-    f"{', '.join([WORDS] * 8)}, int64, {', '.join([WORDS] * 4)})"
-)
-def route_frames(
-    data: Any,
-    position: int,
-    buffer_index: int,
-    reads: Any,
-    first_read: int,
-    slots: Any,
-    steady_sources: Any,
-    watermarks: Any,
-    last_sequences: Any,
-    keyframe_sequences: Any,
-    tail_sequences: Any,
-    staged_positions: Any,
-    routes: Any,
-    route_size: int,
-    queues: Any,
-    ranges: Any,
-    watched_offsets: Any,
-    listed_offsets: Any,
+@compile_function
+def _route_frames(
+    data: Any, position: int, buffer_index: int, reads: Any, first_read: int, table_arrays: Any, listed_offsets: Any
 ) -> tuple[int, int, int, int]:
     """Take the next live frames of steady channels from `data`, and raise the `OFFSET` of `reads` past them.
 
-    `data` is at `position` in the `ChannelTable`, and at `buffer_index` in the `RangeTable`. The arrays
-    are those of the two tables. Return the index of the first read with a rest; the slot of its next frame if an array
-    has no room for that, or else 0; and how many `watched_offsets` and `listed_offsets` of frames are set.
+    `data` is at `position` in the `ChannelTable`, and at `buffer_index` in the `RangeTable`. Return the index of the
+    first read with a rest; the slot of its next frame if an array has no room for that, or else 0; and how many
+    `watched_offsets` and `listed_offsets` of frames are set.
     """
-    watched_count = listed_count = 0
-    address = get_array_address(np.frombuffer(data, np.uint8))
+    slots, steady_sources, watermarks, last_sequences, keyframe_sequences, tail_sequences = table_arrays[:6]
+    staged_positions, routes, queues, ranges, watched_offsets = table_arrays[6:]
+    watched_count, listed_count, route_size = 0, 0, len(routes) // len(steady_sources)
+    address = get_array_address(data)
     for read_index in range(first_read, len(reads) // READ_FIELD_COUNT):
         row = read_index * READ_FIELD_COUNT
         link = view_memory(reads[row + LINK_ADDRESS], 1, _RECEIVE_STATE)[0]
@@ -137,7 +124,7 @@ def route_frames(
                 sequence - tail_sequences[slot] > STAGE_SIZE
                 or not can_stage_ranges(ranges, queue_count)
                 or watched_count == len(watched_offsets)
-                or listed_count == len(listed_offsets)
+                or listed_count + routes[route + HAS_LIST_QUEUES] > len(listed_offsets)
             ):
                 full_slot = slot
                 break
@@ -147,11 +134,41 @@ def route_frames(
                 keyframe_sequences[slot] = sequence
             for index in range(route + ROUTE_HEADER_SIZE, route + ROUTE_HEADER_SIZE + queue_count):
                 stage_range(queues, ranges, routes[index], buffer_index, address, offset, size)
-            watched_offsets[watched_count] = listed_offsets[listed_count] = offset
+            watched_offsets[watched_count] = offset
             watched_count += routes[route + IS_WATCHED]
-            listed_count += routes[route + HAS_LIST_QUEUES]
+            if routes[route + HAS_LIST_QUEUES]:
+                listed_offsets[listed_count] = offset
+                listed_count += 1
             offset += size
         reads[row + OFFSET] = offset
         if offset < end:
             return read_index, full_slot, watched_count, listed_count
     return len(reads) // READ_FIELD_COUNT, 0, watched_count, listed_count
+
+
+@compile_kernel(
+    f"UniTuple(int64, 4)(Buffer(uint8, 1, 'C', readonly=True), int64, int64, {WORDS}, int64, {TABLE_ARRAYS}, {WORDS})"
+)
+def route_frames(
+    data: Any, position: int, buffer_index: int, reads: Any, first_read: int, table_arrays: Any, listed_offsets: Any
+) -> tuple[int, int, int, int]:
+    data_array = np.frombuffer(data, np.uint8)
+    return _route_frames(data_array, position, buffer_index, reads, first_read, table_arrays, listed_offsets)
+
+
+@compile_function
+def route_reads(
+    data: Any, position: int, buffer_index: int, reads: Any, table_arrays: Any, recent_time_s: float, now_s: float
+) -> tuple[int, int, int]:
+    """Record and route `reads`, up to the first bytes that require the interpreter. It must record those itself.
+
+    Return the index of the first read with such bytes, the size of the routed frames, and how many are watched.
+    """
+    read_count, size = _record_reads(reads, 0, recent_time_s, now_s)
+    reads = reads[: read_count * READ_FIELD_COUNT]
+    first_read, _, watched_count, _ = _route_frames(data, position, buffer_index, reads, 0, table_arrays, reads[:0])
+    for row in range(first_read * READ_FIELD_COUNT, len(reads), READ_FIELD_COUNT):
+        rest_size = reads[row + END] - reads[row + OFFSET]
+        view_memory(reads[row + LINK_ADDRESS], 1, _RECEIVE_STATE)[0].received_size -= rest_size
+        size -= rest_size
+    return first_read, size, watched_count

@@ -56,6 +56,9 @@ class IncomingLinkManager:
         # The longest recent stall of the node. It means an overloaded machine, to which repairs would only add load.
         self._stall_s = self._stall_time_s = 0.0
         self._links_by_address: dict[int, IncomingLink] = {}
+        # Of each link that a check has found settled since its latest heartbeat: the time of its next ping, the silence
+        # that it may have beyond the timeout, and the number of subscriptions for which that holds.
+        self._settled_links: dict[IncomingLink, tuple[float, float, int]] = {}
         # Of the present call of `receive_from_sources`.
         self._read_time_s = 0.0
         self._parsed_links: dict[IncomingLink, None] = {}
@@ -198,6 +201,7 @@ class IncomingLinkManager:
             link.avoidance_end_s = min(link.avoidance_end_s, now_s)  # The link itself has not lagged.
         if not heartbeat.is_sparse:
             node.checks.request_check(now_s)
+        self._settled_links.pop(link, None)
         link.is_probed, link.is_source_slow = False, heartbeat.is_slow
         link.busy_time_s = now_s if heartbeat.is_busy else -math.inf
         link.extra_silence_s = KEEPALIVE_INTERVAL_S if heartbeat.is_sparse else 0.0
@@ -247,6 +251,7 @@ class IncomingLinkManager:
             link = self._node.incoming_links.pop(source)
             self._disconnect_source(link)
             self.reconnect_times_s.pop(link, None)
+            self._settled_links.pop(link, None)
             del self._links_by_address[link.address]
 
     def close_if_unused(self, link: IncomingLink) -> None:
@@ -268,6 +273,7 @@ class IncomingLinkManager:
         link.set_silent(False)
         link.receive_time_s = self._node.clock() + link.answer_delay_s
         link.ping_time_s = -math.inf
+        self._settled_links.pop(link, None)
         if link.upstreams:
             link.outbox[:0] = self._node.create_ping(link)
         self._node.pending_outboxes[link] = None
@@ -333,34 +339,55 @@ class IncomingLinkManager:
     def check_links(self, now_s: float) -> float:
         """Send pings and detect silence. Return the deadline of the next call."""
         node, deadline_s = self._node, math.inf
-        is_host_contended, host_delay_s = node.overload.cpu.is_host_contended, node.overload.cpu.host_delay_s
+        host_delay_s, settled_links = node.overload.cpu.host_delay_s, self._settled_links
         extension_s = max(self._compute_recent_stall_s(now_s), min(host_delay_s, MAX_SUSPICION_EXTENSION_S))
-        timeout_s = SUSPICION_TIMEOUT_S + extension_s
+        timeout_s, min_ping_time_s = SUSPICION_TIMEOUT_S + extension_s, now_s + _PING_ADVANCE_S
+        if node.site_notice_end_times_s and now_s < max(node.site_notice_end_times_s.values()):
+            settled_links.clear()
         for link in node.incoming_links.values():
-            expects_data = link.upstreams or link.is_silent or link.is_probed
+            if link.upstreams and link.extra_silence_s and link in settled_links:
+                ping_time_s, silence_s, upstream_count = settled_links[link]
+                time_s = link.receive_time_s + silence_s + timeout_s
+                if now_s < time_s and min_ping_time_s < ping_time_s and len(link.upstreams) == upstream_count:
+                    time_s += CHECK_INTERVAL_S / 2 if silence_s else 0.0
+                    time_s = time_s if time_s < ping_time_s else ping_time_s
+                    deadline_s = time_s if time_s < deadline_s else deadline_s
+                    continue
             # The answer to a ping tells whether an avoided source is still slow.
-            if not expects_data and now_s >= link.avoidance_end_s:
-                continue
-            silence_start_s = max(link.receive_time_s + link.extra_silence_s, link.answer_time_s)
-            suspicion_time_s = silence_start_s + timeout_s if expects_data else math.inf
-            if link.extra_silence_s and now_s < site_losses.get_notice_end_s(node, link.source):
-                suspicion_time_s -= timeout_s  # The verdict waits for it, and a wrong one starts no repair.
-            is_settled = link.extra_silence_s and suspicion_time_s >= now_s and not link.is_source_slow
-            is_ping_optional = is_settled and (is_host_contended or _is_ping_optional(link))
-            ping_time_s = link.ping_time_s + (SPARSE_PING_DELAY_S if is_ping_optional else 0.0)
-            if suspicion_time_s < now_s or ping_time_s <= now_s + (_PING_ADVANCE_S if is_settled else 0.0):
-                if is_settled:
-                    link.ping_time_s = now_s
-                self._check_link(link, now_s, is_silent=suspicion_time_s < now_s)
-                ping_time_s = link.ping_time_s
-            deadline_s = min(deadline_s, suspicion_time_s + CHECK_INTERVAL_S / 2, ping_time_s) if is_settled else now_s
-            if is_settled and len(link.upstreams) >= _MIN_QUIET_CHANNEL_COUNT:
-                deadline_s = min(deadline_s, self._check_quiet_link(link, timeout_s, now_s))
-            if not is_host_contended and link.delay.update_excess(link.row.fixed_delay_ms, link.min_round_trip_ms):
-                node.report_callback()
-                for upstream in link.upstreams.values():
-                    node.request_poll(upstream.channel)
+            if link.upstreams or link.is_silent or link.is_probed or now_s < link.avoidance_end_s:
+                deadline_s = min(deadline_s, self._check_deadlines(link, timeout_s, now_s))
         return deadline_s
+
+    def _check_deadlines(self, link: IncomingLink, timeout_s: float, now_s: float) -> float:
+        """Return the next one, and update the entry of `link` in `_settled_links`."""
+        node, expects_data = self._node, link.upstreams or link.is_silent or link.is_probed
+        is_host_contended = node.overload.cpu.is_host_contended
+        silence_start_s = max(link.receive_time_s + link.extra_silence_s, link.answer_time_s)
+        suspicion_time_s = silence_start_s + timeout_s if expects_data else math.inf
+        if has_notice := link.extra_silence_s and now_s < site_losses.get_notice_end_s(node, link.source):
+            suspicion_time_s -= timeout_s  # The verdict waits for it, and a wrong one starts no repair.
+        is_settled = link.extra_silence_s and suspicion_time_s >= now_s and not link.is_source_slow
+        is_ping_optional = is_settled and (is_host_contended or _is_ping_optional(link))
+        ping_time_s = link.ping_time_s + (SPARSE_PING_DELAY_S if is_ping_optional else 0.0)
+        if suspicion_time_s < now_s or ping_time_s <= now_s + (_PING_ADVANCE_S if is_settled else 0.0):
+            if is_settled:
+                link.ping_time_s = now_s
+            self._check_link(link, now_s, is_silent=suspicion_time_s < now_s)
+            ping_time_s = link.ping_time_s + (SPARSE_PING_DELAY_S if is_ping_optional else 0.0)
+        if not is_host_contended and link.delay.update_excess(link.row.fixed_delay_ms, link.min_round_trip_ms):
+            node.report_callback()
+            for upstream in link.upstreams.values():
+                node.request_poll(upstream.channel)
+        self._settled_links.pop(link, None)
+        if not is_settled:
+            return now_s
+        upstream_count, quiet_time_s = len(link.upstreams), math.inf
+        if upstream_count >= _MIN_QUIET_CHANNEL_COUNT:
+            quiet_time_s = self._check_quiet_link(link, timeout_s, now_s)
+        if not has_notice:
+            silence_s = link.extra_silence_s if quiet_time_s == math.inf else 0.0
+            self._settled_links[link] = ping_time_s, silence_s, upstream_count
+        return min(suspicion_time_s + CHECK_INTERVAL_S / 2, ping_time_s, quiet_time_s)
 
     def _check_quiet_link(self, link: IncomingLink, timeout_s: float, now_s: float) -> float:
         """Report a sparse link on a trunk after the silence that a dense one may have. Return the deadline for that.

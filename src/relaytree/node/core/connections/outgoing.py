@@ -7,6 +7,7 @@ from collections.abc import Iterable
 from relaytree.node.core.buffers.send_queue import BUFFER_COUNT, QUEUE, SENT_SIZE, SHAPER_ADDRESS, WRITE_FIELD_COUNT
 from relaytree.node.core.forwarding import overdrafts, paced_subscriptions, rate_requests, replays
 from relaytree.node.core.links.flush_kernels import finish_writes, start_writes
+from relaytree.node.core.links.heartbeats import MAX_SPARSE_PAUSE_S, SPARSE_DUE_PAUSE_S
 from relaytree.node.core.links.shaper import TOKEN_WAIT_DURATION_S, Connection, Shaper
 from relaytree.node.core.state import NodeState, OutgoingLink
 from relaytree.node.core.subscriptions.downstream import DownstreamManager
@@ -212,30 +213,49 @@ class OutgoingLinkManager:
         """Send heartbeats, detect silence and request rate for backlogs. Return the deadline of the next call."""
         node, deadline_s = self._node, math.inf
         previous_links, self.busy_links = self.busy_links, {}
+        is_busy, min_write_time_s, write_time_s = node.is_busy(now_s), now_s - SPARSE_DUE_PAUSE_S, math.inf
+        min_receive_time_s = (
+            now_s + MAX_SPARSE_PAUSE_S - UNPLANNED_CHILD_TIMEOUT_S
+        )  # No timeout precedes the next call.
         for link in list(node.active_outgoing_links):
-            shaper = link.shaper
-            timeout_s = CHILD_TIMEOUT_S if link.row.limit_kbps else UNPLANNED_CHILD_TIMEOUT_S
-            if not (link.downstreams or shaper.queue or shaper.backlog_bytes or link.deferred_prepares):
-                self._deactivate_link(link)
-                link.withdraw_rate_request()
-                continue
-            max_backlog_bytes = shaper.bucket.rate * CHILD_TIMEOUT_S + MAX_FRAME_MESSAGE_SIZE
-            if link.receive_time_s + timeout_s < now_s or shaper.backlog_bytes > max_backlog_bytes:
-                node.counters.link_failure_count += 1
-                self.close_link(link)
-                continue
-            if link.paced_queues or not rate_requests.is_link_settled(link, now_s):
-                if link not in previous_links:
-                    shaper.empty_time_s, shaper.replay_start = now_s - CHECK_INTERVAL_S, None
-                self.busy_links[link] = None
-                if link.paced_queues:
-                    paced_subscriptions.check_queues(node, link, now_s)
-                rate_requests.check_backlog(node, link, now_s)
-            if now_s >= link.heartbeats.window_end_s:
-                channels = node.plan.directory.channels
-                link.heartbeats.start_window(shaper, (channels[index].fps for index in link.downstreams), now_s)
-            is_notice_due = node.is_busy(now_s) and shaper.heartbeat_time_s > now_s + HEARTBEAT_INTERVAL_S
-            if (link.heartbeats.is_heartbeat_due(shaper, now_s) or is_notice_due) and shaper.connection is not None:
-                shaper.queue.append(node.create_heartbeat(link))
-            deadline_s = min(deadline_s, link.receive_time_s + timeout_s, link.heartbeats.deadline_s)
-        return now_s if self.busy_links else deadline_s
+            heartbeats, time_s = link.heartbeats, link.shaper.write_time_s
+            is_timely = (
+                time_s > min_write_time_s
+                and now_s < heartbeats.window_end_s
+                and link.receive_time_s > min_receive_time_s
+            )
+            is_unchanged = (
+                is_timely and heartbeats.is_sparse and link.downstreams and not (is_busy or link.paced_queues)
+            )
+            if is_unchanged and rate_requests.is_link_settled(link, now_s):
+                write_time_s = time_s if time_s < write_time_s else write_time_s
+            else:
+                deadline_s = min(deadline_s, self._check_link(link, link in previous_links, is_busy, now_s))
+        return now_s if self.busy_links else min(deadline_s, write_time_s + MAX_SPARSE_PAUSE_S)
+
+    def _check_link(self, link: OutgoingLink, was_busy: bool, is_node_busy: bool, now_s: float) -> float:
+        node, shaper = self._node, link.shaper
+        timeout_s = CHILD_TIMEOUT_S if link.row.limit_kbps else UNPLANNED_CHILD_TIMEOUT_S
+        if not (link.downstreams or shaper.queue or shaper.backlog_bytes or link.deferred_prepares):
+            self._deactivate_link(link)
+            link.withdraw_rate_request()
+            return math.inf
+        max_backlog_bytes = shaper.bucket.rate * CHILD_TIMEOUT_S + MAX_FRAME_MESSAGE_SIZE
+        if link.receive_time_s + timeout_s < now_s or shaper.backlog_bytes > max_backlog_bytes:
+            node.counters.link_failure_count += 1
+            self.close_link(link)
+            return math.inf
+        if link.paced_queues or not rate_requests.is_link_settled(link, now_s):
+            if not was_busy:
+                shaper.empty_time_s, shaper.replay_start = now_s - CHECK_INTERVAL_S, None
+            self.busy_links[link] = None
+            if link.paced_queues:
+                paced_subscriptions.check_queues(node, link, now_s)
+            rate_requests.check_backlog(node, link, now_s)
+        if now_s >= link.heartbeats.window_end_s:
+            channels = node.plan.directory.channels
+            link.heartbeats.start_window(shaper, (channels[index].fps for index in link.downstreams), now_s)
+        is_notice_due = is_node_busy and shaper.heartbeat_time_s > now_s + HEARTBEAT_INTERVAL_S
+        if (link.heartbeats.is_heartbeat_due(shaper, now_s) or is_notice_due) and shaper.connection is not None:
+            shaper.queue.append(node.create_heartbeat(link))
+        return min(link.receive_time_s + timeout_s, link.heartbeats.deadline_s)

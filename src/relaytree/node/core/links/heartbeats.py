@@ -14,6 +14,11 @@ from relaytree.node.timing import CHECK_INTERVAL_S, HEARTBEAT_INTERVAL_S, KEEPAL
 # A heartbeat waits for a check, so it is due before the interval has passed: after another one, and after a write.
 _DUE_INTERVAL_S = 0.8 * HEARTBEAT_INTERVAL_S
 _DUE_PAUSE_S = HEARTBEAT_INTERVAL_S - 0.9 * CHECK_INTERVAL_S
+# After a write, a sparse link's heartbeat is due after the first time, and must be sent within the second.
+SPARSE_DUE_PAUSE_S, MAX_SPARSE_PAUSE_S = (
+    KEEPALIVE_INTERVAL_S + _DUE_PAUSE_S,
+    KEEPALIVE_INTERVAL_S + HEARTBEAT_INTERVAL_S,
+)
 # Thresholds of the number of writes in `PING_INTERVAL_S`, without those for heartbeats.
 MAX_SPARSE_WRITE_COUNT = 7
 MIN_DENSE_WRITE_COUNT = 10
@@ -51,5 +56,5 @@ class HeartbeatTimer:
             self._heartbeat_time_s = now_s
             self._write_count += not shaper.queue
         pause_start_s = now_s if is_due or shaper.queue else shaper.write_time_s
-        self.deadline_s = pause_start_s + HEARTBEAT_INTERVAL_S + extra_pause_s if self.is_sparse else now_s
+        self.deadline_s = pause_start_s + MAX_SPARSE_PAUSE_S if self.is_sparse else now_s
         return is_due

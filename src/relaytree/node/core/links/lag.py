@@ -114,16 +114,22 @@ class LagMeter:
 class _PingJitter:
     """The median change between the transit times of consecutive pings. They do not pass the queue of the frames."""
 
-    __slots__ = ("_transits_s", "jitter_s")
+    __slots__ = ("_jitter_s", "_transits_s")
 
     def __init__(self) -> None:
-        self.jitter_s = 0.0
+        self._jitter_s: float | None = 0.0  # None until it is read, which only a sign of a queue causes.
         self._transits_s: deque[float] = deque(maxlen=_MAX_PING_COUNT)
+
+    @property
+    def jitter_s(self) -> float:
+        if self._jitter_s is None:
+            self._jitter_s = statistics.median_low(abs(new - old) for old, new in pairwise(self._transits_s))
+        return self._jitter_s
 
     def record_transit(self, transit_s: float) -> None:
         self._transits_s.append(transit_s)
         if len(self._transits_s) >= _MIN_PING_COUNT:
-            self.jitter_s = statistics.median_low(abs(new - old) for old, new in pairwise(self._transits_s))
+            self._jitter_s = None
 
 
 class _TransitBaseline:

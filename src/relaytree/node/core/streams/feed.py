@@ -278,9 +278,7 @@ class ChannelFeed:
         if is_next and cohort.delivery.state is TIMELY and offset_us is not None:
             position = next_sequence, progress.arrival_time_s, self._ingest_time_s, 0
             limits = offset_us, self._delay_bound_s, progress.max_silence_s
-            steady_feeds.add_row(
-                self._channel, SteadyRow(*position, group_id, *limits, *self.rate_meter.get_window_us())
-            )
+            steady_feeds.add_row(self._channel, SteadyRow(*position, group_id, *limits, self.rate_meter.address))
             self._is_steady = True
 
     def _leave_steady_state(self) -> None:
@@ -288,8 +286,7 @@ class ChannelFeed:
         if not self._is_steady or self._steady_feeds is None:
             return
         self._is_steady, row = False, self._steady_feeds.take_row(self._channel)
-        if row.size_bytes:
-            self.rate_meter.size_bytes += row.size_bytes
+        if row.frame_count:
             self._progress.record_steady_arrivals(row.ingest_time_s, row.arrival_time_s)
             self._live_sequence = self._admission.last_sequence = row.next_sequence - 1
             self._cohorts[0].buffer.next_sequence, self._ingest_time_s = row.next_sequence, row.ingest_time_s

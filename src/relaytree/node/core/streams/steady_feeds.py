@@ -15,7 +15,9 @@ import numpy as np
 
 from relaytree.jit.integers import read_integer
 from relaytree.jit.kernels import compile_kernel
-from relaytree.model.records import KEYFRAME_FLAG, RECORD_HEADER
+from relaytree.jit.memory import view_memory
+from relaytree.model.records import RECORD_HEADER
+from relaytree.node.core.streams.rate_meter import RateMeter, record_size
 from relaytree.node.core.streams.viewer import Clock
 from relaytree.node.interface import RECORD_OFFSET, Buffer
 from relaytree.node.timing import STALL_TIMEOUT_S
@@ -35,18 +37,16 @@ class SteadyRow(NamedTuple):
     next_sequence: int  # 0 unless the feed is steady.
     arrival_time_s: float  # Of the newest frame, like the next field.
     ingest_time_s: float
-    size_bytes: int  # Of the frames that the feed has not seen.
+    frame_count: int  # Those that the feed has not seen.
     group_id: int
     clock_offset_us: int
     max_age_s: float
     max_silence_s: float
-    # `RateMeter.get_window_us`
-    window_start_us: int
-    min_window_end_us: int
-    max_window_end_us: int
+    meter_address: int  # Of the feed's `RateMeter`, which the feed keeps until it has taken the row.
 
 
 _ROW_DTYPE = np.dtype(list(get_type_hints(SteadyRow).items()))
+_RATE_METER = np.dtype(RateMeter)
 STALL_ADVANCE_S = STALL_TIMEOUT_S / 2  # The shared timer fires at most once in this time.
 
 
@@ -63,16 +63,16 @@ def _select_frames(row_bytes: Any, data: Buffer, offsets: Any, now_s: float, rec
         if channel < len(rows):
             row = rows[channel]
             ingest_time_us = read_integer(data, offset + _INGEST_TIME, 8) + row.clock_offset_us
-            window_end_us = row.min_window_end_us if data[offset + _FLAGS] & KEYFRAME_FLAG else row.max_window_end_us
             if (
                 0 < row.next_sequence == read_integer(data, offset + _SEQUENCE, 8)
                 and now_s - ingest_time_us / 1e6 <= row.max_age_s
                 and now_s - row.arrival_time_s <= row.max_silence_s
-                and row.window_start_us <= ingest_time_us < window_end_us
             ):
                 size = _RECORD_HEADER_SIZE + read_integer(data, offset + _LENGTH, 4)
                 row.next_sequence += 1
-                row.size_bytes += RECORD_OFFSET + size
+                row.frame_count += 1
+                meter = view_memory(row.meter_address, 1, _RATE_METER)[0]
+                record_size(meter, RECORD_OFFSET + size, data[offset + _FLAGS], ingest_time_us)
                 row.arrival_time_s, row.ingest_time_s = now_s, ingest_time_us / 1e6
                 records[end], records[end + 1], records[end + 2] = row.group_id, offset + RECORD_OFFSET, size
                 records[end + 3], records[end + 4] = ingest_time_us, int(1e6 * row.max_age_s)
@@ -134,6 +134,9 @@ class SteadyFeeds:
         """Implements `interface.FrameFilter`."""
         records = offsets * FRAME_FIELD_COUNT
         end, other_count = _select_frames(self._row_bytes, data, offsets, self._get_time_s(), records)
+        if not other_count:
+            self._write_records(data, records)
+            return ()
         if end:
             self._write_records(data, records[:end])
         return offsets[:other_count]
