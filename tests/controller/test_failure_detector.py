@@ -22,11 +22,12 @@ STEP_S = 0.025
 
 
 class Cluster:
-    def __init__(self, seed: int = 1, started_nodes=ALL_NODES) -> None:
+    def __init__(self, seed: int = 1, started_nodes=ALL_NODES, topology=TOPOLOGY) -> None:
+        self._topology = topology
         self.now_s = 0.0
         self.router = ProbeRouter()
         self.detector = FailureDetector(self.router, random.Random(seed))
-        self.detector.set_topology(TOPOLOGY, self.now_s)
+        self.detector.set_topology(topology, self.now_s)
         self.silent_nodes: set[int] = set(ALL_NODES) - set(started_nodes)
         self.unmanaged_nodes: set[int] = set()  # Only their control connections are silent.
         self.silent_frontends: set[str] = set()
@@ -88,7 +89,7 @@ class Cluster:
             is_expired = elapsed_s >= probe.timeout_s + (0.02 if probe.peer is None else 0.32)
             return ProbeOutcome.NO_ANSWER if is_expired else None
         if probe.peer is not None:
-            sites = frozenset(TOPOLOGY.nodes[node].site for node in (probe.node, probe.peer))
+            sites = frozenset(self._topology.nodes[node].site for node in (probe.node, probe.peer))
             if (
                 probe.peer in self.silent_nodes
                 or sites in self.cut_trunks
@@ -535,3 +536,16 @@ def test_silent_site_that_several_sites_suspect_is_lost_without_the_data_probes(
     cluster.assert_verdicts(*[(SITE_1, [])] * is_early)
     cluster.run_for(0.3)
     cluster.assert_verdicts((SITE_1, []))
+
+
+@pytest.mark.parametrize(("answering_count", "first_count"), [(20, 10), (3, 3)])
+def test_edges_of_a_large_site_return_once_half_of_them_answer_or_after_a_timeout(answering_count, first_count):
+    cluster, site_nodes = Cluster(1, range(24), create_topology((1, 20, 3))), range(1, 21)
+    cluster.silent_nodes.update(site_nodes)
+    cluster.detector.set_lost(frozenset(site_nodes), frozenset())
+    for node in site_nodes:
+        cluster.silent_nodes -= {node} if node <= answering_count else set()
+        cluster.run_for(STEP_S)
+    cluster.run_for(2 * STEP_S)
+    lost_counts = [len(nodes) for nodes, _ in cluster.verdicts[1:]]
+    assert lost_counts[:2] == [20, 20 - first_count] and lost_counts[-1] == 20 - answering_count

@@ -29,6 +29,7 @@ from relaytree.controller.failure_detection.delay_checks import DelayChecks
 from relaytree.controller.failure_detection.failover_trunks import list_failover_trunks
 from relaytree.controller.failure_detection.probe_router import ProbeRouter, ProbeState
 from relaytree.controller.failure_detection.site_partitions import SitePartitions
+from relaytree.controller.failure_detection.site_returns import SiteReturns
 from relaytree.controller.failure_detection.successor_checks import SuccessorChecks
 from relaytree.controller.failure_detection.timeout_scales import SitePair, TimeoutScales
 from relaytree.controller.timing import (
@@ -169,6 +170,7 @@ class FailureDetector:
         # Pings with long timeouts that outlast their probe round, with the nodes of its verdict.
         self._pending_site_pings: dict[ProbeState, set[int]] = {}
         self._return_pings: dict[int, ProbeState] = {}
+        self._site_returns = SiteReturns()
         self._return_probes: dict[tuple[SitePair, float], ProbeState] = {}  # By trunk and timeout.
         # By (the peer's site, the prober's site): a check's first probe, and the probe round after its failure.
         self._check_probes: dict[SitePair, ProbeState] = {}
@@ -280,6 +282,7 @@ class FailureDetector:
         """Call this before a `set_topology` that removes indexes, which a running probe may have."""
         for probes in (self._probe_rounds, self._pending_site_pings, self._return_pings, self._return_probes):
             probes.clear()
+        self._site_returns.answer_times_s.clear()
         self._partitions.clear_verdicts()
         self.crash_checks.check_nodes(frozenset(), now_s)
         self._detour_checks.clear()
@@ -293,7 +296,8 @@ class FailureDetector:
         self._evaluate_return_probes(now_s)
         self._apply_cut_reports(now_s)
         self._partitions.evaluate_checks(now_s)
-        for node in filter(self._router.is_connected, self.lost_nodes - self._return_pings.keys()):
+        unpinged_nodes = self.lost_nodes - self._return_pings.keys() - self._site_returns.answer_times_s.keys()
+        for node in filter(self._router.is_connected, unpinged_nodes):
             self._return_pings[node] = self._start_ping(node, now_s)
         self._evaluate_pending_site_pings(now_s)
         for key, probe_round in list(self._probe_rounds.items()):
@@ -662,12 +666,16 @@ class FailureDetector:
     def _evaluate_return_probes(self, now_s: float) -> None:
         for node in [node for node, ping in self._return_pings.items() if ping.is_complete]:
             if self._return_pings.pop(node).outcome in _ANSWERED_OUTCOMES:
-                self.lost_nodes -= {node}
+                self._site_returns.answer_times_s[node] = now_s
                 self._scales.record_return(node, now_s)
                 for probe_round in self._probe_rounds.values():
                     probe_round.returned_nodes.add(node)
                 for ping in [ping for ping in self._pending_site_pings if ping.node == node]:
                     del self._pending_site_pings[ping]
+        if nodes := self._site_returns.pop_returned_nodes(
+            self._topology.nodes, self._site_nodes, self.lost_nodes, now_s
+        ):
+            self.lost_nodes -= nodes
         for trunk, timeout_s in [key for key, probe in self._return_probes.items() if probe.is_complete]:
             if self._return_probes.pop((trunk, timeout_s)).outcome == _SUCCESS and trunk in self.lost_trunks:
                 self.lost_trunks -= {trunk, trunk[::-1]}

@@ -404,7 +404,7 @@ class PlanningLoop:
                 start_time_s = time.monotonic()
                 result = await worker.call(WorkerState.run_step, inputs)
                 entry, delay_s, self.switchover_trunks, self.delayed_paths = result
-                self.planning_time_s += time.monotonic() - start_time_s
+                self.planning_time_s += (step_s := time.monotonic() - start_time_s)
                 if speculative_nodes and not await self._wait_for_verdict(speculative_nodes):
                     return
                 if entry is None:
@@ -413,6 +413,8 @@ class PlanningLoop:
                 elif engine_run is self._engine_run and await log.propose(epoch + 1, entry) is not None:
                     epoch, clock.saved_offset_s = epoch + 1, lease_offset_s
                     _resolve_requests(engine_run.included_requests, epoch)
+                    if lost is not None:
+                        _logger.info("lost_set_saved", epoch=epoch, node_count=len(lost[0]), step_s=round(step_s, 3))
                 elif engine_run is self._engine_run:
                     self._may_start_engine = False
                     return
