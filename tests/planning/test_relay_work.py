@@ -8,7 +8,7 @@ from msgspec.structs import replace
 
 from relaytree.model.plan import compute_parents
 from relaytree.planning.bill import compute_bill
-from tests.support.planning import EngineDriver, create_channel, create_topology, create_trunk
+from tests.support.planning import EngineDriver, create_channel, create_topology, create_trunk, create_video_descriptors
 
 
 def create_site(edge_count, channel_count):
@@ -56,3 +56,15 @@ def test_primary_links_admit_the_joins_of_a_cold_start_until_it_ends():
     plans = driver.settle(70).plan, EngineDriver(topology, pairs).settle(70).plan
     bill, steady_bill = (compute_bill(topology, plan.links).total for plan in plans)
     assert bill < 1.1 * steady_bill
+
+
+def test_site_whose_edges_return_slowly_keeps_no_more_standbys_than_the_main_one_can_feed():
+    channels = [create_channel(index, 3000) for index in range(600)]
+    topology = create_topology([48], [create_trunk(0, 1)], channels, dict.fromkeys(range(1, 49), 2000.0))
+    driver = EngineDriver(topology, draw_pairs(48, 600, 0.2))
+    driver.engine.set_descriptors(create_video_descriptors(topology))
+    driver.run_for(1)
+    for returned_count in (0, 3, 8, 26, 48):
+        driver.engine.set_lost(frozenset(range(1 + returned_count, 49)), frozenset())
+        driver.run_for(7)
+    assert driver.run_for(100)[-1].statistics.unprotected_pair_count == 0

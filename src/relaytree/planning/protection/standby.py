@@ -414,6 +414,13 @@ class StandbyPlane:
             count, edge_count = len(self._standbys[site]), np.diff(state.site_offsets)[site]
             min_count = min(count * utilizations[self._standbys[site]].max(), edge_count / 4)
             self._min_standby_counts[site] = max(count + 1, math.ceil(min_count))
+        # An earlier shortage, such as that of a site with few working relays, may have added more than it can feed.
+        for site in short_sites.difference(sites):
+            standbys, main_kbps = self._standbys[site], state.nodes["egress_kbps"][state.main_standbys[site]]
+            is_filled = local_kbps[site] > max(main_kbps, 2 * group_kbps[site])
+            if is_filled and not np.isin(standbys[1:], senders).any():
+                self._min_standby_counts[site] = int(_MAX_UTILIZATION * len(standbys) / utilizations[standbys[0]])
+                sites.append(site)
         self._graph.lease_trunks(self._trees[(self._trees != old_trees) & (self._trees != NO_ARC)])
         return bool(sites) or not np.array_equal(old_trees, self._trees), bool(np.isin(short_trunks, self._trees).any())
 
