@@ -6,10 +6,12 @@ import msgspec
 import pytest
 
 from relaytree.model.sizing import REPLAY_DURATION_S
+from relaytree.model.topology import Channel
 from relaytree.node.timing import AVOIDANCE_DURATION_S
 from tests.support.forwarding.checks import DELAY_BOUND_S, RECOVERY_BOUND_S, RecordingSink
 from tests.support.forwarding.overlay import DEFAULT_CHANNEL, Overlay, compute_limit_kbps
 from tests.support.forwarding.overloads import Metros, run_slowdown
+from tests.support.forwarding.small_clusters import list_late_times_s
 
 SIZE_DEVIATIONS = pytest.mark.parametrize("size_deviation", [0.0, 0.4], ids=["periodic", "variable"])
 
@@ -269,3 +271,21 @@ def test_random_slowdown_of_a_gateway_affects_other_edges_for_at_most_two_second
 @pytest.mark.parametrize("seed", [7, 11, 23, 40, 50, 109, 110])
 def test_streams_leave_a_moderately_throttled_relay_within_two_seconds(seed):
     run_slowdown(seed)
+
+
+@pytest.mark.parametrize("keyframe_ratio", [20, 30])
+def test_small_channel_leaves_a_link_that_the_backlog_of_a_removed_channel_fills(keyframe_ratio):
+    channels = [Channel("small", 0, 200, 30, 2, 2), Channel("large", 0, 1200, 30, 2, keyframe_ratio)]
+    overlay = Overlay(4, channels, seed=1)
+    network = overlay.network
+    network.socket_buffer_bytes = 1 << 20
+    overlay.set_plan([{1: (0, 0), 2: (0, 0), 3: (1, 2)}] * 2, 20_000)
+    overlay.start_publishers()
+    network.run_for(0.5)
+    sinks = [overlay.add_viewer(3, 0, viewer_count=5), overlay.add_viewer(3, 1)]
+    network.run_until(start_s := 5.5)
+    network.throttle_path((1, 3), 0.7, 5.0)
+    network.run_for(5.0)
+    assert [(sink.refusal, sink.gaps) for sink in sinks] == [(None, [])] * 2
+    assert max(list_late_times_s(sinks), default=0.0) < start_s + RECOVERY_BOUND_S
+    assert [overlay.get_parents(3, channel) for channel in range(2)] == [[2], [2]]

@@ -105,8 +105,7 @@ class LoadShedder:
 
     def _remove_excess(self, estimator: CapacityEstimator, links: Collection[IncomingLink], now_s: float) -> None:
         node = self._node
-        # A repair costs no frame, so it removes enough for the whole queue to drain.
-        upstreams = self._select_upstreams(estimator, links, estimator.compute_excess_kbps(max_lag_s=0.0), now_s)
+        upstreams = self._select_upstreams(estimator, links, _compute_repair_load_kbps(estimator), now_s)
         for upstream in upstreams if upstreams and self._can_other_parent_help(estimator, upstreams[0], now_s) else ():
             self._leave_parent(upstream, now_s)
         if not _is_shedding_due(estimator, now_s):
@@ -211,6 +210,14 @@ class LoadShedder:
         event = "trial_failed" if upstream.admission_state else "channel_shed"
         node.environment.record_event(event, channel=name, message=refusal.message)
         self._upstreams.shed_channel(upstream, refusal)
+
+
+def _compute_repair_load_kbps(estimator: CapacityEstimator) -> float:
+    """Return the load that leaves for other parents. A repair costs no frame, so the whole queue must drain.
+
+    The queued frames of a removed channel stay in the connection. Once they make the other channels late, all leave.
+    """
+    return math.inf if estimator.is_severely_short else estimator.compute_excess_kbps(max_lag_s=0.0)
 
 
 def _is_shedding_due(estimator: CapacityEstimator, now_s: float) -> bool:
