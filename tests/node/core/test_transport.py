@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import gc
 import itertools
 import os
 import random
@@ -36,6 +37,14 @@ TCP_INFO_BYTES_SENT = struct.Struct("=200xQ")
 CHAIN = {1: (0, NO_NODE), 2: (1, NO_NODE)}
 # Generated in advance: the nodes share the test's event loop, and discard their links after a pause of over 1 s.
 RANDOM_BYTES = random.randbytes(2 * MAX_FRAME_SIZE_BYTES)
+
+
+@pytest.fixture(autouse=True)
+def freeze_heap():
+    """A node's process does the same. On a busy host, one collection of pytest's heap pauses all nodes for over 1 s."""
+    gc.freeze()
+    yield
+    gc.unfreeze()
 
 
 @pytest.fixture
