@@ -21,4 +21,5 @@ A size that is nearly full gets no such room, because the next one can cost ten 
 because a viewer would otherwise be refused.
 
 **Test.** `test_temporary_rate_uses_only_what_is_leased` and `test_floor_raises_a_lease_at_once` in `tests/planning/test_leases.py`, and
-`test_backlog_of_a_stall_passes_within_the_lease` in `tests/virtual_time/test_leases.py`.
+`test_backlog_of_a_stall_passes_within_the_lease` in `tests/virtual_time/test_leases.py`. The open part has the expected failures
+`test_floor_of_one_backlog_raises_no_lease` and `test_stall_does_not_raise_a_lease_without_sizes`.

@@ -10,7 +10,7 @@ with `core_count=1` and `cpu_time_scale=2`, fails with these seeds of the load:
 
 | code | failed seeds |
 | --- | --- |
-| 9b0c0df9 | 3 of 24 |
+| 9b0c0df9 | 3 of 24: 9, 14 and 21 |
 | 58d72207 | 3 of 32: 7, 9 and 14 |
 | with the fix | none of those three |
 
@@ -28,6 +28,7 @@ Shedding still removes only the excess.
 | All leave without evidence (kept) | No end, and up to 0.83 s |
 
 **Cost.** More repairs on such a link, which the failure spare covers. `schedules --slowdowns` fails the same one of the seeds 1000 to 1059 before and after.
+`search --only throttle --duration 20` fails 4 of the seeds 41000 to 41020 before and after: 41001 now passes, and 41007, with two overlapping throttles, has a gap 0.17 s too late.
 
 **What remains.** On a trunk, further channels wait for 0.5 s after the first move, which tests whether the standby shares the bottleneck. If a throttle causes
 no queue until a large keyframe 1.3 s later, the small channel is late until 2.25 s after the throttle's start.

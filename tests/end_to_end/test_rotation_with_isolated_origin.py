@@ -54,6 +54,7 @@ async def test_heal_keeps_a_publisher_that_began_in_the_isolation_before_the_rot
         await asyncio.sleep(2)
         operator = Operator("--state-directory", cluster.state.path)
         await operator.run_command("token", "rotate", "publish", "--overlap-s", 1)
+        await asyncio.sleep(2)  # The overlap ends before the heal.
         await cluster.set_network_faults(NetworkFaults())
         await asyncio.wait([task], timeout=5)
         assert task.cancel(), task.exception()

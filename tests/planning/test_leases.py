@@ -164,6 +164,18 @@ def test_floor_raises_a_lease_at_once():
     assert list_leased_rates_mbps(driver.results) == [10, 1000]
 
 
+@pytest.mark.xfail(reason="OF1", strict=True, raises=AssertionError)
+def test_floor_of_one_backlog_raises_no_lease():
+    driver = EngineDriver(create_leased_topology(lease_sizes_mbps=(10, 1000), min_term_s=1000), FEW_PAIRS, SETTINGS)
+    driver.settle()
+    links = driver.plan.links
+    driver.engine.set_floors(0, dict.fromkeys(links["target"][links["source"] == 0].tolist(), 12_000))
+    driver.run_for(16)
+    driver.engine.set_floors(0, {})
+    driver.settle(40)
+    assert list_leased_rates_mbps(driver.results) == [10]
+
+
 def test_lease_without_sizes_has_room_for_the_replay_of_a_resume():
     driver = EngineDriver(create_leased_topology(min_term_s=1000), FEW_PAIRS[:1], SETTINGS)
     driver.settle()

@@ -66,7 +66,12 @@ def test_running_cluster_serves_every_demand_that_a_first_plan_serves(seed):
 
 @pytest.mark.parametrize(
     ("size_factors", "is_ended"),
-    [((0.9, 1.0), False), ((*[0.9] * 22, 3.0, 3.0), False), ((*[0.9] * 21, 3.0, 3.0, 3.0), True)],
+    [
+        ((0.9, 1.0), False),
+        ((*[0.9] * 22, 3.0, 3.0), False),
+        ((0.9, 1.0, *[0.9] * 20, 3.0, 3.0), False),  # Its minimum descriptor requires 12.47 of the 12.5 Mbit/s.
+        ((*[0.9] * 21, 3.0, 3.0, 3.0), True),
+    ],
 )
 def test_variable_picture_sizes_end_a_stream_only_if_its_traffic_outgrows_the_trunk(size_factors, is_ended):
     channels = [replace(create_channel(index, 4000), keyframe_ratio=1.0) for index in range(3)]

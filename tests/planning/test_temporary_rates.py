@@ -13,10 +13,10 @@ CHANNEL_COUNT = 30
 EXCESSIVE_KBPS = 100_000_000
 
 
-def create_driver(**channel_fields: float) -> EngineDriver:
-    channels = [replace(create_channel(index), **channel_fields) for index in range(CHANNEL_COUNT)]
+def create_driver(channel_count: int = CHANNEL_COUNT, **channel_fields: float) -> EngineDriver:
+    channels = [replace(create_channel(index), **channel_fields) for index in range(channel_count)]
     topology = create_topology([1], [create_trunk(0, 1), create_trunk(1, 0)], channels)
-    driver = EngineDriver(topology, [(channel, 1) for channel in range(CHANNEL_COUNT)])
+    driver = EngineDriver(topology, [(channel, 1) for channel in range(channel_count)])
     driver.settle(35.0)
     return driver
 
@@ -79,11 +79,14 @@ def test_speculative_requests_get_free_capacity() -> None:
 
 
 @pytest.mark.parametrize(("purpose", "duration_s"), [(Purpose.KEYFRAME, 30), (Purpose.RESUME, 300)])
-def test_viewers_get_at_most_five_percent_of_the_bill(purpose: Purpose, duration_s: int, monkeypatch) -> None:
-    monkeypatch.setattr(temporary_rates, "FREE_BRANCH_COUNT", 0)  # They are negligible in a large cluster.
+@pytest.mark.parametrize(("channel_count", "branch_share"), [(3000, 0.0), (CHANNEL_COUNT, 10 / CHANNEL_COUNT)])
+def test_viewers_get_at_most_five_percent_of_the_bill(
+    purpose: Purpose, duration_s: int, channel_count: int, branch_share: float
+) -> None:
+    """With 3,000 channels, the ten free branches are within the 5%. A small cluster has them in addition."""
     request = (0, EXCESSIVE_KBPS * (purpose is Purpose.RESUME), EXCESSIVE_KBPS * (purpose is Purpose.KEYFRAME))
-    bills = measure_bills(create_driver(), [request, (0, 0, 0)] * duration_s)
-    assert 1.03 < sum(bills) / len(bills) < 1.05
+    bills = measure_bills(create_driver(channel_count, bitrate_kbps=100.0), [request, (0, 0, 0)] * duration_s)
+    assert 1.03 + 0.95 * branch_share < sum(bills) / len(bills) < 1.05 + branch_share
 
 
 def test_repeated_resumes_keep_the_rate_for_a_few_replays() -> None:
