@@ -69,7 +69,7 @@ class OutputScheduler:
 
         With `is_immediate`, the first writes start at once. A few do not repay another iteration of the loop.
         """
-        now_s, self._round_time_s = self._observe_time(), 0.0
+        now_s, self._round_time_s = self.observe_time(), 0.0
         self.groups.add_frames(memory, records, now_s, now_s, now_s, self._batching_s)
         if is_immediate and self._timer_time_s and not self._due_streams:
             self._write_groups(now_s, now_s + _IMMEDIATE_DURATION_S)
@@ -133,7 +133,7 @@ class OutputScheduler:
         return True
 
     def run_slice(self) -> None:
-        start_time_s = self._observe_time()
+        start_time_s = self.observe_time()
         end_time_s, due_streams = start_time_s + _SLICE_DURATION_S, self._due_streams
         if due_streams and due_streams[0] is self._round_streams:
             self.groups.record_round_lag(start_time_s)
@@ -239,7 +239,7 @@ class OutputScheduler:
         chunks, stream_format = stream.chunks, stream.format
         written_chunks: list[Chunk] = []
         while chunks and stream_format is not None and not stream.is_blocked:
-            first_chunk, now_s = chunks[0], self._observe_time()
+            first_chunk, now_s = chunks[0], self.observe_time()
             if first_chunk.arrival_time_s < self._stale_time_s:
                 self._fail_stream(stream, Refusal("unreachable", f"the edge was paused for over {_MAX_PAUSE_S:g} s"))
                 return []
@@ -261,7 +261,7 @@ class OutputScheduler:
             self._record_writes(written_chunks, 1, stream.is_buffering)
         return [] if stream in self._lateness.deliveries else written_chunks
 
-    def _observe_time(self) -> float:
+    def observe_time(self) -> float:
         """Return the time, and detect a pause. While the worker has connections, it gets a command every 0.5 s."""
         now_s = time.monotonic()
         if (pause_s := now_s - self._observed_time_s) > _MAX_PAUSE_S:

@@ -80,6 +80,7 @@ class Worker:
 
     def adopt_connection(self, connection_id: int, client_socket: socket.SocketType) -> None:
         """Its first input has mostly arrived already. This may call `send_events`."""
+        self._scheduler.observe_time()  # A worker without connections gets no command, which is no pause.
         self._connections[connection_id] = Connection(connection_id, client_socket, self._create_session(), self)
         self._read_if_idle(self._connections[connection_id])
 
