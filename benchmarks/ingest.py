@@ -2,8 +2,8 @@
 
     python -m benchmarks.ingest [--profile busiest] [--format stream.ts] [--tls] [--duration 6] [--source DIRECTORY]
 
-Each picture is one write. `unwatched` excludes forwarding. `busiest` is the load of curlew's busiest origin; an edge
-takes every channel, and its viewers verify every byte outside the PAT and the PMT, which the origin may repeat.
+Each picture is one write. `unwatched` and `dense` exclude forwarding. `busiest` is the load of curlew's busiest origin;
+an edge takes every channel, and its viewers verify every byte outside the PAT and the PMT, which may be repeated.
 """
 
 import argparse
@@ -35,14 +35,20 @@ class Profile(NamedTuple):
     channel_count: int
     fps: int
     is_watched: bool
+    bitrate_kbps: float = CHANNEL.bitrate_kbps
 
 
-PROFILES = {"unwatched": Profile(190, 25, is_watched=False), "busiest": Profile(189, 40, is_watched=True)}
+PROFILES = {
+    "unwatched": Profile(190, 25, is_watched=False),
+    "busiest": Profile(189, 40, is_watched=True),
+    "dense": Profile(1000, 30, is_watched=False, bitrate_kbps=500),
+}
 
 
-def encode_pictures(fps: int) -> list[Segment]:
+def encode_pictures(profile: Profile) -> list[Segment]:
+    fps, video_kbps = profile.fps, profile.bitrate_kbps - 200
     inputs = f"-f lavfi -i testsrc2=size=1280x720:rate={fps} -f lavfi -i sine -t 4"
-    encoders = f"-c:v libx264 -preset ultrafast -g {2 * fps} -b:v {CHANNEL.bitrate_kbps - 200}k -c:a aac -f mpegts"
+    encoders = f"-c:v libx264 -preset ultrafast -g {2 * fps} -b:v {video_kbps}k -c:a aac -f mpegts"
     clip = subprocess.run(["ffmpeg", *inputs.split(), *encoders.split(), "-"], check=True, capture_output=True).stdout
     segmenter = TransportStreamSegmenter()
     return [segment for segment in segmenter.parse_chunk(clip) + segmenter.close_stream() if segment.is_picture_start]
@@ -96,8 +102,8 @@ async def measure_origin(harness: Harness, profile: Profile, resource: str, argu
         status = await deployment.fetch_document("origin-0", "/v1/status")
         return sum(publisher["frame_count"] for publisher in status["publishers"].values())
 
-    deployment, pictures = harness.deployment, encode_pictures(profile.fps)
-    channel = msgspec.structs.replace(CHANNEL, fps=profile.fps)
+    deployment, pictures = harness.deployment, encode_pictures(profile)
+    channel = msgspec.structs.replace(CHANNEL, fps=profile.fps, bitrate_kbps=profile.bitrate_kbps)
     options = ("--data-tls", "--http-tls") if arguments.tls else ()
     await harness.create_cluster(profile.channel_count, 0, profile.channel_count, options, channel)
     origin = await harness.start_cluster(CPUS[:1], measured_node="origin-0", source_directory=arguments.source)
@@ -131,7 +137,7 @@ async def measure_origin(harness: Harness, profile: Profile, resource: str, argu
 
 async def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter)
-    parser.add_argument("--profile", choices=PROFILES, action="append", help="default: both")
+    parser.add_argument("--profile", choices=PROFILES, action="append", help="default: all")
     parser.add_argument("--format", choices=FORMATS, action="append", help="default: both")
     parser.add_argument("--tls", action="store_true", help="for publishers and links")
     parser.add_argument("--duration", type=int, default=6)

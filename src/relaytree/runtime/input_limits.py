@@ -35,6 +35,7 @@ _MAX_NEW_CONNECTION_DURATION_S = 0.01  # Several times a handshake and a request
 _AUTHENTICATED_BYTE_DURATION_S, _AUTHENTICATED_SHARE = 20e-9, 0.03
 CONNECTION_DURATION_S, _READ_DURATION_S = 200e-6, 40e-6  # Estimates of the event loop's own work.
 _MAX_READ_DURATION_S = 0.005  # A longer read has included a garbage collection, which its connection did not cause.
+_MAX_SMALL_READ_DURATION_S = _AUTHENTICATED_BYTE_DURATION_S * _UNAUTHENTICATED_READ_BYTES
 _MAX_BURST_DURATION_S = 4 * _MAX_READ_DURATION_S
 _TIMER_RESOLUTION_S = 0.001
 
@@ -179,7 +180,8 @@ class LimitedConnection(asyncio.BufferedProtocol):
         self._unparsed_data = b""  # While there is any, the transport is paused.
         self._is_paused_by_protocol = self._is_paused = self._is_refunded = self._has_begun_request = False
         self._reader: SocketReader | None = None  # Instead of the transport.
-        self.body_reader: BodyReader | None = None  # It gets the reads of `_reader` before `protocol`.
+        self._body_reader: BodyReader | None = None
+        self._direct_reader: BodyReader | None = None  # The same, while it gets the next read before `protocol`.
         self.tls_input: TlsInput | None = None  # If `protocol` is a TLS protocol.
         self._is_expensive = False  # Reads are then small, so that `_MAX_READ_DURATION_S` covers their whole cost.
 
@@ -202,22 +204,23 @@ class LimitedConnection(asyncio.BufferedProtocol):
 
     def buffer_updated(self, size_bytes: int) -> None:
         data = self._budgets.read_buffer[:size_bytes]
-        body_reader, tls_input = self.body_reader, self.tls_input
-        if body_reader is None or self._reader is None or self._state is not _AUTHENTICATED:
+        if (direct_reader := self._direct_reader) is None:
             self.data_received(data.tobytes())
-            return
-        if self._unparsed_data or not body_reader.can_read_directly():
-            self.data_received(data.tobytes())
-        elif tls_input is None:
-            if body_reader.read_directly(data):
-                self._is_expensive = False
+        elif (tls_input := self.tls_input) is None:
+            if direct_reader.read_directly(data):
                 return
             self.data_received(data.tobytes())
-        elif not self._cpu_budget.is_available() or tls_input.has_unread_data():
-            self.data_received(data.tobytes())
-        elif self._decrypt_directly(data, tls_input, body_reader):
-            return
-        body_reader.read_body()
+        else:
+            start_time_s = time.thread_time()
+            plaintext = tls_input.decrypt_data(data, self._budgets.plaintext_buffer)
+            duration_s = time.thread_time() - start_time_s
+            is_consumed = direct_reader.read_directly(plaintext)
+            if is_consumed and duration_s < _READ_DURATION_S and not tls_input.is_ended:
+                return
+            self._finish_decryption(b"" if is_consumed else plaintext.tobytes(), duration_s, size_bytes)
+        if self._body_reader is not None and self._reader is not None:
+            self._body_reader.read_body()
+        self._direct_reader = self._body_reader if self._can_read_directly() else None
 
     def data_received(self, data: bytes) -> None:
         self._unparsed_data += data
@@ -271,8 +274,11 @@ class LimitedConnection(asyncio.BufferedProtocol):
         """
         if reader is not self._reader:
             self._set_paused(True)
-            self._reader = reader
+            self._reader, self._direct_reader = reader, None
             self._update_reading()
+
+    def set_body_reader(self, reader: BodyReader | None) -> None:
+        self._body_reader, self._direct_reader = reader, None
 
     def record_work(self, duration_s: float) -> None:
         """Charge CPU time that unauthenticated input has caused."""
@@ -295,7 +301,8 @@ class LimitedConnection(asyncio.BufferedProtocol):
             self._budgets.add_memory(self, size_bytes)
 
     def _leave_budgets(self) -> None:
-        self._state, self._unparsed_data, self.body_reader = _CLOSED, b"", None
+        self._state, self._unparsed_data = _CLOSED, b""
+        self.set_body_reader(None)
         self._budgets.release_memory(self)
         self._cpu_budget.remove_waiter(self._parse_data, self._client_key)
 
@@ -313,19 +320,23 @@ class LimitedConnection(asyncio.BufferedProtocol):
             self._cpu_budget.add_waiter(self._parse_data, self._client_key, self._has_begun_request)
         self._update_reading()
 
-    def _decrypt_directly(self, data: memoryview, tls_input: TlsInput, body_reader: BodyReader) -> bool:
-        """Return whether `body_reader` has consumed the plaintext."""
-        start_time_s = time.thread_time()
-        plaintext = tls_input.decrypt_data(data, self._budgets.plaintext_buffer)
-        if (duration_s := time.thread_time() - start_time_s) > _READ_DURATION_S:
-            self._charge_read(min(duration_s, _MAX_READ_DURATION_S), len(data))
-        else:
-            self._is_expensive = False
-        if not (is_consumed := body_reader.read_directly(plaintext)):
-            self._run_protocol(self._protocol._get_app_transport().get_protocol().data_received, plaintext.tobytes())
-        if tls_input.is_ended:
-            self._protocol._get_app_transport().close()
-        return is_consumed
+    def _can_read_directly(self) -> bool:
+        return (
+            self._reader is not None
+            and self._state is _AUTHENTICATED
+            and not (self._unparsed_data or self._is_expensive)
+            and (self.tls_input is None or (self._cpu_budget.is_available() and not self.tls_input.has_unread_data()))
+            and self._body_reader is not None
+            and self._body_reader.can_read_directly()
+        )
+
+    def _finish_decryption(self, unread_plaintext: bytes, duration_s: float, size_bytes: int) -> None:
+        self._charge_read(min(duration_s, _MAX_READ_DURATION_S), size_bytes)
+        transport = self._protocol._get_app_transport()
+        if unread_plaintext:
+            self._run_protocol(transport.get_protocol().data_received, unread_plaintext)
+        if self.tls_input is not None and self.tls_input.is_ended:
+            transport.close()
 
     def _parse_data(self) -> None:
         data, self._unparsed_data, self._has_begun_request = self._unparsed_data, b"", True
@@ -353,11 +364,10 @@ class LimitedConnection(asyncio.BufferedProtocol):
     def _charge_read(self, duration_s: float, size_bytes: int) -> None:
         if self._state is not _AUTHENTICATED:
             self.record_work(duration_s)
-        elif (excess_duration_s := duration_s - _AUTHENTICATED_BYTE_DURATION_S * size_bytes) > 0:
+            return
+        if (excess_duration_s := duration_s - _AUTHENTICATED_BYTE_DURATION_S * size_bytes) > 0:
             self._cpu_budget.record_work(excess_duration_s)
-            self._is_expensive |= duration_s >= _MAX_READ_DURATION_S
-        else:
-            self._is_expensive = False
+        self._is_expensive = duration_s >= (_MAX_SMALL_READ_DURATION_S if self._is_expensive else _MAX_READ_DURATION_S)
 
     def _update_reading(self) -> None:
         is_paused = self._is_paused_by_protocol or bool(self._unparsed_data)

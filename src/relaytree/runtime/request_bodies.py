@@ -70,7 +70,8 @@ class _BodyFeeder:
         return self._parser.decoder is not None and not self._is_scheduled and not self.result.done()
 
     def read_directly(self, data: memoryview) -> bool:
-        decoder = cast(ChunkDecoder, self._parser.decoder)
+        if (decoder := self._parser.decoder) is None or self.result.done():
+            return False
         if (result := decoder.decode_data(data, 1 + len(data) // _MIN_DIRECT_CHUNK_BYTES)) is None:
             return False
         try:
@@ -210,14 +211,14 @@ async def feed_request_body(request: web.Request, receive_chunk: Callable[[bytes
     if is_plain_chunked and _IS_PARSER_COMPILED:
         request.content.__class__ = _ChunkedBody
     if connection is not None:
-        connection.body_reader = feeder
+        connection.set_body_reader(feeder)
     try:
         feeder.read_body()
         return await feeder.result
     finally:
         parser.feeder = None
         if connection is not None:
-            connection.body_reader = None
+            connection.set_body_reader(None)
 
 
 def report_body_errors(protocol: Any) -> asyncio.Protocol:

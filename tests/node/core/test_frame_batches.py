@@ -32,3 +32,20 @@ def test_batches_with_repeated_channels_and_state_changes_deliver_every_frame(mo
     chain.network.run_for(7)
     chain.assert_complete_delivery()
     assert max_batch_size == CHANNEL_COUNT - 1
+
+
+def test_backlog_of_one_channel_is_one_batch():
+    chain, batch_sizes = RelayChain(1, [4, 4]), []
+    core, pictures = chain.origin.core, list(create_pictures(VIDEO, 3))
+
+    def publish_backlog(picture):
+        with core.batch_frames():
+            for _ in range(3):
+                chain._publish_picture(0, picture._replace(size_bytes=1000))
+            batch_sizes.append(len(core._origin.batch.messages))
+
+    for picture in pictures[::3]:
+        chain.network.schedule(chain.network.now_s + picture.time_s, chain.origin, partial(publish_backlog, picture))
+    chain.network.run_for(4)
+    chain.assert_complete_delivery()
+    assert batch_sizes[-10:] == [3] * 10

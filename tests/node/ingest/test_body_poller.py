@@ -6,6 +6,7 @@ import math
 import socket
 import ssl
 import time
+from unittest.mock import Mock
 
 import pytest
 import uvloop
@@ -14,6 +15,7 @@ from relaytree.model.records import RecordKind, encode_record
 from relaytree.node.ingest.publication import MAX_RECORD_BURST_COUNT, Publication
 from relaytree.node.timing import MAX_UNREAD_DURATION_S
 from relaytree.runtime.http import HttpError
+from relaytree.runtime.input_limits import LimitedConnection
 from tests.node import test_https_certificates
 from tests.node.ingest.test_publisher_close import encode_request
 from tests.support.fake_data_plane import FIRST_SEQUENCE, FakeDataPlane, serve_fake_node
@@ -156,9 +158,19 @@ def test_expensive_framing_of_a_polled_body_takes_a_bounded_share_of_the_time(ce
 
 @pytest.mark.parametrize("is_unread", [True, False])
 async def test_record_limit_excludes_the_frames_that_the_origin_has_left_unread(is_unread, monkeypatch):
-    publication = Publication(FakeDataPlane("origin-1"), "main", None, False)
-    publication._input, now_s = type("Input", (), {"discard_waiting_frames": lambda *_: None})(), time.monotonic() + 20
+    publication, now_s = Publication(Mock(), "main", Mock(), False), time.monotonic() + 20
     publication.source.drained_time_s = now_s - 20 * is_unread
     monkeypatch.setattr(time, "monotonic", lambda: now_s)
     with contextlib.nullcontext() if is_unread else pytest.raises(HttpError, match="frames per second"):
         publication.count_records(2 * MAX_RECORD_BURST_COUNT)
+
+
+@both_schemes
+async def test_whole_chunks_bypass_the_event_loop_and_the_http_parser(certificate, has_tls, monkeypatch):
+    monkeypatch.setattr(time, "thread_time", lambda: 0.0)  # No read exceeds its CPU budget.
+    async with connect_publisher(certificate if has_tls else None) as (data_plane, client):
+        monkeypatch.setattr(LimitedConnection, "_run_protocol", run_protocol := Mock())
+        for count in range(1, 11):
+            client.sendall(encode_chunk(bytes(100 * count)))
+            await data_plane.poll_until(lambda count=count: len(data_plane.payloads) == count)
+        run_protocol.assert_not_called()

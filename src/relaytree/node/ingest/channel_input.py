@@ -323,7 +323,10 @@ class ChannelInput:
 
     def _get_frame_interval_s(self, publisher: Publisher) -> float:
         measured_s, declared_s = publisher.frame_intervals.interval_s, self._declared_interval_s
-        return declared_s if measured_s is None else max(measured_s, min(declared_s, _MIN_PAUSE_S))
+        if measured_s is None:
+            return declared_s
+        min_s = declared_s if declared_s < _MIN_PAUSE_S else _MIN_PAUSE_S  # Each frame would call `min` and `max`.
+        return measured_s if measured_s > min_s else min_s
 
     def _get_silence_timeout_s(self, publisher: Publisher) -> float:
         return TAKEOVER_TIMEOUT_S + self._get_frame_interval_s(publisher)

@@ -71,7 +71,7 @@ class PublishingService:
         self._table_versions: dict[int, TableVersions] = {}
         self._first_parts: dict[tuple[int, Role], tuple[int, TransportStreamSegmenter]] = {}  # With the body's size.
         self._partial_uploads, self._segment_timer = PartialUploads(), SegmentTimer(data_plane)
-        self._poller = BodyPoller(data_plane)
+        self._poller, self.batch_frames = BodyPoller(data_plane), data_plane.batch_frames
         self._timers: dict[int, asyncio.TimerHandle] = {}
         data_plane.plan.stale_index_callbacks.append(self._discard_channels)
         data_plane.plan.directory_callbacks.append(self._update_idle_inputs)

@@ -52,6 +52,7 @@ ACCEPT_TIMEOUT_S = 5.0
 MAX_PENDING_HANDSHAKE_COUNT = 1024
 MIN_HANDSHAKE_WAIT_S = 0.005
 _MAX_UNAUTHENTICATED_SHARE = 0.2  # Of the time, for connections that send no valid hello.
+_BATCH_CHECK_INTERVAL_S = 0.001  # Within a batch of published frames, for a stall and for an overdue poll.
 
 _logger = structlog.get_logger()
 
@@ -109,6 +110,11 @@ class NetworkNode(ForwardingCore):
     def publish_frame(
         self, channel: int, payload: Buffer, flags: int, origin_time_us: int, source: FrameSource | None = None
     ) -> int | Refusal:
+        origin, now_s = self._origin, time.monotonic()
+        if now_s < origin.batch.check_time_s:
+            return origin.publish_frame(channel, payload, flags, origin_time_us, source)
+        if origin.batch.is_open:
+            origin.batch.check_time_s = now_s + _BATCH_CHECK_INTERVAL_S
         if self._poller.is_interim_flush_due():
             self._origin.batch.forward_frames()
             self.links.flush_links(time.monotonic(), read_time_s=self._poller.poll_time_s)

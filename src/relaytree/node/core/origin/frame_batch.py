@@ -1,5 +1,6 @@
 """An origin's steady frames take the relays' hot path together, as if the node were their parent."""
 
+import math
 from array import array
 from itertools import groupby
 
@@ -20,6 +21,8 @@ class FrameBatch:
 
     def __init__(self, node: NodeState) -> None:
         self.messages: list[Buffer] = []  # Consecutive results of `Environment.join_frame`.
+        self.frame_counts: dict[int, int] = {}  # Of `messages`, by channel.
+        self.check_time_s = -math.inf  # Until then, further frames need not repeat the node's checks of the time.
         self.is_open = False  # More frames follow within the present callback.
         self._node, self._link = node, ReceiveState()
 
@@ -27,7 +30,7 @@ class FrameBatch:
         self.is_open = True
 
     def __exit__(self, *_exception: object) -> None:
-        self.is_open = False
+        self.is_open, self.check_time_s = False, -math.inf
         self.forward_frames()
 
     def enter_hot_path(self, channel: Channel) -> None:
@@ -37,7 +40,9 @@ class FrameBatch:
             node.channel_table.set_steady_source(channel.buffer.slot, node.plan.index, children.queues, is_watched)
 
     def forward_frames(self) -> None:
-        messages, self.messages = self.messages, []
+        if not self.messages:
+            return
+        messages, self.messages, self.frame_counts = self.messages, [], {}
         for _, (data, *others) in groupby(messages, _get_owner_id):
             if others and isinstance(data, memoryview):  # They are adjacent in one block of the arena.
                 block = memoryview(data.obj)

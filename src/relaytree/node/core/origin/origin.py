@@ -260,12 +260,45 @@ class Origin:
     def publish_frame(
         self, index: int, payload: Buffer, flags: int, origin_time_us: int, source: FrameSource | None
     ) -> int | Refusal:
-        stream, now_s, size = self._get_stream(index), self._node.clock(), FRAME_HEADER_SIZE + len(payload)
-        if source is not None and source is not stream.source:
-            self._change_source(stream, source, size, now_s)
-        if sequence := self._publish_steady_frame(index, stream, payload, flags, origin_time_us, now_s):
-            return sequence
+        """A steady frame reads few of the channel's objects. Any other requires a decision."""
+        node, batch, stream = self._node, self.batch, self._streams.get(index) or self._get_stream(index)
+        now_s, length, slot, table = node.clock(), len(payload), stream.slot, node.channel_table
+        if (source := source or stream.source) is not stream.source:
+            self._change_source(stream, source, FRAME_HEADER_SIZE + length, now_s)
+        frame_count = batch.frame_counts.get(index, 0) + 1
+        sequence, watermark = table.last_sequences[slot] + frame_count, table.watermarks[slot] + frame_count
+        is_steady = (
+            table.steady_sources[slot] == node.plan.index
+            and index not in self._paced_streams
+            and length <= MAX_FRAME_SIZE_BYTES  # With its stamp.
+            and watermark >> EPOCH_SHIFT <= self._get_max_epoch(index)
+        )
+        if not admit_steady_frame(
+            stream.state_address,
+            sequence if is_steady else -1,
+            FRAME_HEADER_SIZE + length,
+            now_s,
+            source.drained_time_s,
+            source.is_throttled,
+            source.decoding_time_s,
+        ):
+            return self._decide_frame(stream, payload, flags, origin_time_us, now_s)
+        if wait_s := stream.wait_s:
+            origin_time_us, now_s = max(0, origin_time_us - int(wait_s * 1e6)), now_s - wait_s
+        ingest_time_us = round(1e6 * (now_s if now_s < source.arrival_time_s else source.arrival_time_s))
+        header = encode_frame_header(index, watermark, flags, sequence, origin_time_us, length, ingest_time_us)
+        batch.messages.append(message := node.environment.join_frame(header, payload))
+        batch.frame_counts[index] = frame_count
+        _record_frame(stream.channel, source, sequence, message, flags)
+        if not batch.is_open:
+            batch.forward_frames()
+        return sequence
+
+    def _decide_frame(
+        self, stream: _Stream, payload: Buffer, flags: int, origin_time_us: int, now_s: float
+    ) -> int | Refusal:
         self.batch.forward_frames()
+        index, size = stream.channel.index, FRAME_HEADER_SIZE + len(payload)
         channel, pacer, wait_s = stream.channel, stream.pacer, stream.wait_s
         if (refusal := self._police_peak_rate(stream, size, now_s)) is not None:
             return refusal
@@ -332,39 +365,6 @@ class Origin:
             if not _is_awaiting_child(stream, now_s):
                 delay_s = min(delay_s, pacer.compute_wait_s())
         return delay_s
-
-    def _publish_steady_frame(
-        self, index: int, stream: _Stream, payload: Buffer, flags: int, origin_time_us: int, now_s: float
-    ) -> int:
-        """Set `stream.wait_s`. Return the sequence number, or 0 if the frame requires a decision."""
-        node, slot, source = self._node, stream.slot, stream.source
-        table = node.channel_table
-        sequence, watermark = table.last_sequences[slot] + 1, table.watermarks[slot] + 1
-        is_steady = (
-            table.steady_sources[slot] == node.plan.index
-            and index not in self._paced_streams
-            and len(payload) <= MAX_FRAME_SIZE_BYTES  # With its stamp.
-            and watermark >> EPOCH_SHIFT <= self._get_max_epoch(index)
-        )
-        if not admit_steady_frame(
-            stream.state_address,
-            sequence if is_steady else -1,
-            FRAME_HEADER_SIZE + len(payload),
-            now_s,
-            source.drained_time_s,
-            source.is_throttled,
-            source.decoding_time_s,
-        ):
-            return 0
-        if wait_s := stream.wait_s:
-            origin_time_us = max(0, origin_time_us - int(wait_s * 1e6))
-        ingest_time_us = round(1e6 * min(now_s - wait_s, source.arrival_time_s))
-        header = encode_frame_header(index, watermark, flags, sequence, origin_time_us, len(payload), ingest_time_us)
-        self.batch.messages.append(message := node.environment.join_frame(header, payload))
-        _record_frame(stream.channel, source, sequence, message, flags)
-        if not self.batch.is_open:
-            self.batch.forward_frames()
-        return sequence
 
     def _change_source(self, stream: _Stream, source: FrameSource, size: int, now_s: float) -> None:
         """Whatever its predecessor has sent, a publisher may begin with a retained GOP."""

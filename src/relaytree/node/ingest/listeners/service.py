@@ -140,12 +140,13 @@ class InputListeners:
     def _poll_listeners(self) -> None:
         now_s = time.monotonic()
         self._timer = self._loop.call_later(POLL_INTERVAL_S, self._poll_listeners) if self._inputs else None
-        for index, chunk_size, session_number in self._reader.read_sockets(now_s):
-            self._udp_listeners[index].handle_event(chunk_size, session_number)
-        if self._srt_listeners and now_s >= self._srt_poll_time_s:
-            self._srt_poll_time_s = now_s + _SRT_POLL_INTERVAL_S
-            ready_sockets = load_library().find_ready_sockets()
-            for listener in self._srt_listeners:
-                listener.poll_connections(ready_sockets, now_s)
+        with self._publishing.batch_frames():
+            for index, chunk_size, session_number in self._reader.read_sockets(now_s):
+                self._udp_listeners[index].handle_event(chunk_size, session_number)
+            if self._srt_listeners and now_s >= self._srt_poll_time_s:
+                self._srt_poll_time_s = now_s + _SRT_POLL_INTERVAL_S
+                ready_sockets = load_library().find_ready_sockets()
+                for listener in self._srt_listeners:
+                    listener.poll_connections(ready_sockets, now_s)
         if now_s >= self._update_time_s:
             self._update_listeners()
