@@ -26,7 +26,7 @@ from relaytree.node.core.origin.origin import Origin
 from relaytree.node.core.origin.origin_switchover import OriginSwitchovers, has_former_tree_ended
 from relaytree.node.core.shortage.floors import FloorMonitor
 from relaytree.node.core.shortage.shedding import LoadShedder
-from relaytree.node.core.state import Channel, Environment, NodeState
+from relaytree.node.core.state import Channel, Environment, NodeState, Phase
 from relaytree.node.core.subscriptions import admission_probes, missing_frames, revocation
 from relaytree.node.core.subscriptions.downstream import DownstreamManager
 from relaytree.node.core.subscriptions.end_marks import has_end_mark
@@ -119,6 +119,8 @@ class ForwardingCore:
         if node.due_spare_polls:
             spare_rates.answer_polls(node, now_s)
         release_delay_s = self._origin.release_waiting_frames(now_s)
+        if node.advanced_channels:
+            self._upstreams.check_advanced_channels(now_s)
         if node.updates:
             self._run_updates(now_s)
         flush_delay_s = min(self.links.flush_links(node.clock(), read_time_s=now_s), release_delay_s)
@@ -477,7 +479,8 @@ class ForwardingCore:
             return list(node.channels.values())
         indexes = array("H", b"" if site is None else site.channels or b"")
         indexes.extend(self.plan.refusals if update.is_topology_changing else update.refusals)
-        return [*node.off_primary_channels, *(node.channels[index] for index in indexes if index in node.channels)]
+        channels = filter(self._upstreams.is_awaiting_epoch, node.off_primary_channels)
+        return [*channels, *(node.channels[index] for index in indexes if index in node.channels)]
 
     def _apply_route(self, channel: Channel) -> None:
         definition = self.plan.directory.channels[channel.index]
@@ -492,7 +495,8 @@ class ForwardingCore:
         parents = self.plan.get_parents(channel.index)
         if parents == channel.route.parents and self._upstreams.is_retry_budgeted(channel):
             return
-        if parents != channel.route.parents or channel.route.is_detoured or not channel.is_healthy:
+        is_off_primary = channel.route.is_detoured or not channel.is_healthy
+        if parents != channel.route.parents or (is_off_primary and self._upstreams.is_awaiting_epoch(channel)):
             self._upstreams.set_parents(channel, parents)
         elif is_late or channel.index in self.plan.refusals or channel.revocation_time_s < math.inf:
             self.state.request_update(channel)
@@ -593,6 +597,8 @@ class ForwardingCore:
         if channel.index in node.plan.former_trees and not channel.is_origin:
             self._follow_switchover(channel, now_s)
         channel.leave_hot_path()
+        if not channel.is_origin:
+            self._upstreams.apply_arrivals(channel, now_s)
         node.channel_deadlines_s.pop(channel, None)
         node.off_primary_channels.pop(channel, None)
         if channel.is_origin:
@@ -631,11 +637,16 @@ class ForwardingCore:
             self._notify_watcher(channel, channel.viewers.watcher)
         if channel.viewers.listener is None or channel.viewers.is_join_slow:
             self._report_slow_join(channel, now_s)
-        is_settled = not (children.waiting_downstreams or channel.stale_times_us or channel.is_frozen)
-        if active is not None and active.is_healthy and is_settled and channel not in node.updates:
-            slot = channel.buffer.slot
-            is_watched = channel.viewers.listener is not None
-            node.channel_table.set_steady_source(slot, active.link.source, children.queues, is_watched)
+        waiting = children.waiting_downstreams.values()  # Those that are ready wait for their child, not for a frame.
+        is_awaiting_frame = channel.stale_times_us or (
+            waiting and any(each.phase is not Phase.READY for each in waiting)
+        )
+        if (
+            active is not None
+            and active.is_healthy
+            and not (is_awaiting_frame or channel.is_frozen or channel in node.updates)
+        ):
+            channel.enter_hot_path(active.link.source)
 
     def _report_slow_join(self, channel: Channel, now_s: float) -> None:
         """Without a link from the primary parent, an early epoch would replace the headroom with a slow handshake."""

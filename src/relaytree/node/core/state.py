@@ -599,6 +599,10 @@ class Channel:
         """Only for a new channel, and at an origin. A relay with a lower watermark could close a loop."""
         self.buffer.table.watermarks[self.buffer.slot] = watermark
 
+    def enter_hot_path(self, source: int) -> None:
+        is_watched = self.viewers.listener is not None
+        self.buffer.table.set_steady_source(self.buffer.slot, source, self.children.queues, is_watched)
+
     def leave_hot_path(self) -> None:
         self.buffer.table.steady_sources[self.buffer.slot] = NO_NODE
 
@@ -645,6 +649,9 @@ class NodeState:
         self.overload = OverloadState(name, generator, lambda: self.updates.backlog_start_s)
         # Dictionaries with None values are ordered sets, which keep a simulation deterministic.
         self.channel_deadlines_s: dict[Channel, float] = {}
+        self.advanced_channels: dict[
+            Channel, None
+        ] = {}  # With a request for a parent, and a frame since the last poll.
         self.spare_polls: dict[Channel, SparePoll] = {}
         self.due_spare_polls: dict[Channel, None] = {}
         self.pending_outboxes: dict[IncomingLink, None] = {}
@@ -680,6 +687,7 @@ class NodeState:
             del self._priority_counts[priority]
         self.updates.discard(channel)
         self.off_primary_channels.pop(channel, None)
+        self.advanced_channels.pop(channel, None)
         self.channel_deadlines_s.pop(channel, None)
         channel.buffer.release_slot()
 
@@ -709,6 +717,13 @@ class NodeState:
         """Have `process_events` bring the channel's subscriptions in line with its state."""
         self.updates.requests[channel] = False
         channel.leave_hot_path()
+
+    def note_progress(self, channel: Channel) -> None:
+        """Like `mark_changed`, for a frame off the hot path that opens or closes no hole."""
+        if channel.route.candidate is None:
+            self.mark_changed(channel)
+        else:
+            self.advanced_channels[channel] = None
 
     def request_update(self, channel: Channel) -> None:
         """Like `mark_changed`, for an event that leaves the route of the frames as it is. They stay on the hot path."""

@@ -26,6 +26,7 @@ MAX_FRAME_MESSAGE_SIZE = FRAME_HEADER_SIZE + MAX_FRAME_SIZE_BYTES
 MESSAGE_HEADER = struct.Struct("!BI")
 FRAGMENT_RANGE = struct.Struct("!II")  # offset, size
 FRAGMENT_HEADER_SIZE = FRAME_HEADER_SIZE + FRAGMENT_RANGE.size
+_FRAGMENT_EXTENT = struct.Struct("!21xI16xII")  # The frame's length, and `FRAGMENT_RANGE`.
 MAX_CONTROL_SIZE_BYTES = 4096
 MAX_RANGE_COUNT = 128
 MAX_VIEWER_COUNT = 2**32 - 1
@@ -214,6 +215,7 @@ class Grant(Message, tag=8):
     excess_delay_ms: Delay = 0.0  # As in `PathNotice`.
     retained_range: SequenceRange | None = None  # As in `ReplayLimit`.
     expiry_ages: ExpiryAges | None = None  # As in `ReplayLimit`.
+    clock_offsets_ms: dict[Counter, SignedTime] = {}  # As in `ClockNotice`.
 
 
 class AdmissionNotice(Message, tag=20):
@@ -353,13 +355,16 @@ def get_payload_range(message: bytes | memoryview) -> range:
 
 def is_end_of_frame(message: bytes | memoryview) -> bool:
     """Return whether a frame or fragment contains the last byte of its frame."""
-    return bool(get_payload_range(message).stop == FRAME_ROUTING_HEADER.unpack_from(message)[4])
+    if message[0] == FRAME_KIND:
+        return True
+    length, offset, size = _FRAGMENT_EXTENT.unpack_from(message)
+    return bool(offset + size == length)
 
 
-def encode_fragment(kind: MessageKind, message: bytes | memoryview, offset: int, max_size: int) -> bytes:
+def encode_fragment(kind: int, message: bytes | memoryview, offset: int, max_size: int) -> bytes:
     """Return the part of a frame or fragment that starts at `offset` of its frame's payload."""
     view = memoryview(message)
-    start = len(view) - (get_payload_range(view).stop - offset)
+    start = FRAME_HEADER_SIZE + offset if view[0] == FRAME_KIND else len(view) - get_payload_range(view).stop + offset
     data = view[start : start + max_size]
     return b"".join((kind.to_bytes(), view[1:FRAME_HEADER_SIZE], FRAGMENT_RANGE.pack(offset, len(data)), data))
 

@@ -4,6 +4,8 @@ from collections.abc import Collection
 from dataclasses import dataclass, field
 
 from relaytree.node.core.wire import (
+    FRAGMENT_HEADER_SIZE,
+    FRAGMENT_KIND,
     FRAME_HEADER_SIZE,
     FRAME_ROUTING_HEADER,
     LinkProtocolError,
@@ -13,6 +15,7 @@ from relaytree.node.core.wire import (
 
 # Two parents can each send a live and a low-priority frame at a time. A sender abandons a frame without a message.
 MAX_PARTIAL_FRAME_COUNT = 6
+_FRAME_PREFIX = MessageKind.FRAME.to_bytes()
 
 
 @dataclass(slots=True)
@@ -36,8 +39,11 @@ class FragmentAssembler:
         """Return the frame's state, or None if `fragment` does not continue it; and the frame once it is complete.
 
         The frame has the header of its last fragment, whose watermark is the one that the sender has accepted.
+        A requested frame that arrives in one fragment has no state.
         """
         kind, _, _, _, payload_size, sequence = FRAME_ROUTING_HEADER.unpack_from(fragment)
+        if kind == FRAGMENT_KIND and len(fragment) == FRAGMENT_HEADER_SIZE + payload_size and not self._frames:
+            return None, b"".join((_FRAME_PREFIX, fragment[1:FRAME_HEADER_SIZE], fragment[FRAGMENT_HEADER_SIZE:]))
         offsets, key = get_payload_range(fragment), (kind, sequence)
         partial = self._frames.get(key) or PartialFrame(payload_size)
         if payload_size != partial.payload_size:
@@ -48,7 +54,7 @@ class FragmentAssembler:
         partial.received_size = offsets.stop
         if partial.received_size == payload_size:
             self._frames.pop(key, None)
-            return partial, b"".join((MessageKind.FRAME.to_bytes(), fragment[1:FRAME_HEADER_SIZE], *partial.chunks))
+            return partial, b"".join((_FRAME_PREFIX, fragment[1:FRAME_HEADER_SIZE], *partial.chunks))
         self._frames[key] = partial
         if len(self._frames) > MAX_PARTIAL_FRAME_COUNT:
             del self._frames[next(iter(self._frames))]

@@ -55,11 +55,9 @@ class ReplayBuffer(Mapping[int, Buffer]):
         return self._replay_limit if self._replay_limit > expired_sequence else expired_sequence + 1
 
     def __getitem__(self, sequence: int) -> Buffer:
-        table, slot = self.table, self.slot
-        if sequence <= table.expired_sequences[slot]:
+        if (frame := self.find_frame(sequence)) is None:
             raise KeyError(sequence)
-        tail, index = table.collect_tail(slot), sequence - table.last_sequences[slot] - 1
-        return table.get_frame(tail[index] if -len(tail) <= index < 0 else self._earlier_positions[sequence])
+        return frame
 
     def __contains__(self, sequence: object) -> bool:
         table, slot = self.table, self.slot
@@ -76,6 +74,15 @@ class ReplayBuffer(Mapping[int, Buffer]):
         self.trim_positions()
         return len(self._earlier_positions) + len(self._get_tail_sequences())
 
+    def find_frame(self, sequence: int) -> Buffer | None:
+        """Like `get`, which would raise and catch an exception for a missing frame."""
+        table, slot = self.table, self.slot
+        if sequence <= table.expired_sequences[slot]:
+            return None
+        tail, index = table.collect_tail(slot), sequence - table.last_sequences[slot] - 1
+        position = tail[index] if -len(tail) <= index < 0 else self._earlier_positions.get(sequence)
+        return None if position is None else table.get_frame(position)
+
     def list_frame_addresses(self) -> "array[int]":
         self.trim_positions()
         positions = array("q", self._earlier_positions.values()) + self.table.collect_tail(self.slot)
@@ -88,7 +95,7 @@ class ReplayBuffer(Mapping[int, Buffer]):
             if sequence - 1 > table.last_sequences[slot]:
                 self.note_sequence(sequence - 1)
             table.advance_sequence(slot, sequence, frame)
-        elif sequence <= self.expired_sequence or sequence in self:
+        elif sequence <= table.expired_sequences[slot] or sequence in self:
             return False
         else:
             self._earlier_positions[sequence] = table.store_buffer(frame)
@@ -153,7 +160,7 @@ class ReplayBuffer(Mapping[int, Buffer]):
         return self.table.create_expiry_history(self.slot)
 
     def is_frame_demoted(self, sequence: int) -> bool:
-        frame = self.get(sequence)
+        frame = self.find_frame(sequence)
         return frame is not None and FRAME_HEADER.unpack_from(frame)[2] == EXCESS_WATERMARK
 
     def abandon_frames_before(self, sequence: int) -> None:

@@ -184,7 +184,7 @@ class IncomingLinkManager:
         if upstream is None or upstream.phase is not Phase.GRANTED:
             if upstream is not None and upstream.phase is Phase.STANDBY:
                 moves.hold_message(upstream, data)
-                self._node.mark_changed(upstream.channel)
+                self._node.note_progress(upstream.channel)
             return
         if data[0] == FRAME_KIND:
             frames.receive_live_frame(self._node, upstream, data)
@@ -377,7 +377,8 @@ class IncomingLinkManager:
         if not is_host_contended and link.delay.update_excess(link.row.fixed_delay_ms, link.min_round_trip_ms):
             node.report_callback()
             for upstream in link.upstreams.values():
-                node.request_poll(upstream.channel)
+                if upstream.channel.children.downstreams:  # They get a notice.
+                    node.request_poll(upstream.channel)
         self._settled_links.pop(link, None)
         if not is_settled:
             return now_s

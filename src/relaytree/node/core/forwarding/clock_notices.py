@@ -2,7 +2,7 @@
 
 from collections.abc import Mapping
 
-from relaytree.node.core.state import Channel, Downstream, NodeState, Upstream
+from relaytree.node.core.state import Channel, NodeState, Upstream
 from relaytree.node.core.wire import ClockNotice
 
 
@@ -17,9 +17,4 @@ def adopt_parent_offsets(node: NodeState, upstream: Upstream) -> None:
 def record_offsets(node: NodeState, channel: Channel, offsets_ms: Mapping[int, int]) -> None:
     if channel.clocks.add_offsets(offsets_ms):
         for downstream in channel.get_granted_downstreams():
-            announce_offsets(node, downstream)
-
-
-def announce_offsets(node: NodeState, downstream: Downstream) -> None:
-    if offsets_ms := downstream.channel.clocks.offsets_ms:
-        node.send_to_child(downstream.link, ClockNotice(downstream.channel.index, offsets_ms))
+            node.send_to_child(downstream.link, ClockNotice(channel.index, channel.clocks.offsets_ms))

@@ -17,6 +17,7 @@ from relaytree.node.core.wire import (
     FRAGMENT_RANGE,
     FRAME_HEADER_SIZE,
     FRAME_ROUTING_HEADER,
+    LIVE_FRAGMENT_KIND,
     Keepalive,
     KeepaliveKind,
     MessageKind,
@@ -78,7 +79,7 @@ def receive_fragment(node: NodeState, upstream: Upstream, fragment: bytes) -> No
     """Forward a live fragment at once, so that a large frame does not wait for its last byte again on each link."""
     channel = upstream.channel
     partial, frame = channel.assembler.add_fragment(fragment)
-    if fragment[0] != MessageKind.LIVE_FRAGMENT:
+    if fragment[0] != LIVE_FRAGMENT_KIND:
         if frame is not None and frame[RECORD_OFFSET] == histories.HISTORY_KIND:
             histories.receive_block(node, channel, frame)
         elif frame is not None:
@@ -142,9 +143,10 @@ def receive_replayed_frame(node: NodeState, channel: Channel, frame: Buffer) -> 
 
 def _store_frame(node: NodeState, channel: Channel, sequence: int, frame: Buffer, flags: int) -> bool:
     last_sequence = channel.buffer.last_sequence
-    is_hole_changed = sequence > last_sequence + 1 or sequence == last_sequence or sequence + 1 in channel.buffer
-    if is_hole_changed or not channel.is_steady:  # Only the frames that open or close a hole matter.
-        node.mark_changed(channel)
+    if sequence > last_sequence + 1 or sequence == last_sequence or sequence + 1 in channel.buffer:
+        node.mark_changed(channel)  # Only the frames that open or close a hole matter to a steady channel.
+    elif not channel.is_steady:
+        node.note_progress(channel)
     is_new = channel.buffer.add_frame(sequence, frame, bool(flags & KEYFRAME_FLAG))
     node.counters.duplicate_frame_count += not is_new
     return is_new
@@ -167,11 +169,13 @@ def forward_live_frame(channel: Channel, sequence: int, frame: Buffer, partial: 
 
 def withhold_frame(node: NodeState, channel: Channel, sequence: int, frame: Buffer) -> None:
     """Give a buffered frame that must not travel live to the viewers, and to the children that request it."""
-    for downstream in channel.get_granted_downstreams():
+    downstreams = channel.get_granted_downstreams() if channel.children.queues else ()
+    for downstream in downstreams:
         replays.withhold_frame(node, downstream, sequence, frame)
     if sequence == channel.buffer.last_sequence:
-        channel.children.require_notice()
         node.mark_changed(channel)
+        if any(downstream.grant_sequence < sequence for downstream in downstreams):
+            channel.children.require_notice()
     if channel.viewers.listener is not None:
         channel.viewers.listener.handle_frame(sequence, frame)
 

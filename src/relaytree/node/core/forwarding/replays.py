@@ -1,6 +1,7 @@
 """The parent's side of recovery: which of the frames that a child requests are queued, awaited or gone."""
 
 from collections.abc import Set
+from functools import partial
 from itertools import chain
 
 from relaytree.model.rate_requests import Purpose
@@ -21,18 +22,17 @@ _DEFERRAL_REDUCTION_FACTOR, _SHORT_PATH_DELAY_S = 1.5, 0.1
 def serve_requests(node: NodeState, downstream: Downstream) -> None:
     """Bring the link's queue in line with the `requested_ranges` of a granted child."""
     buffer, entries = downstream.channel.buffer, downstream.queued_frames
-    requests = _select_frames(node, downstream)
-    for sequence, entry in list(entries.items()):
-        if sequence not in requests:
-            entry.frame = None
-            if sequence <= buffer.expired_sequence:
-                del entries[sequence]
-    downstream.withheld_sequences = {each for each in downstream.withheld_sequences if each > buffer.expired_sequence}
+    requests = _select_frames(node, downstream) if downstream.requested_ranges else {}
+    expired_sequence = buffer.expired_sequence
+    for sequence in entries.keys() - requests.keys():
+        (entries.pop(sequence) if sequence <= expired_sequence else entries[sequence]).frame = None
+    if downstream.withheld_sequences:
+        downstream.withheld_sequences = set(filter(expired_sequence.__lt__, downstream.withheld_sequences))
     downstream.awaited_frames = {}
     stale_ranges: dict[FrameRange, bool] = {}
     for sequence, frame_range in requests.items():
         queued_frame = entries[sequence].frame if sequence in entries else None
-        if (frame := queued_frame or buffer.get(sequence)) is not None:
+        if (frame := queued_frame or buffer.find_frame(sequence)) is not None:
             if frame_range not in stale_ranges:
                 stale_ranges[frame_range] = _check_staleness(downstream, frame_range)
             _queue_frame(node, downstream, sequence, frame, frame_range, stale_ranges[frame_range])
@@ -48,11 +48,15 @@ def release_live_frames(node: NodeState, link: OutgoingLink, now_s: float) -> fl
     """Queue deferred frames, and end the deferrals of finished repairs. Return the delay until the next call."""
     deferred = link.deferred_frames
     delay_s = deferred.release_frames(link.shaper, now_s)
-    for index, deferral in list(deferred.deferrals.items()):
-        downstream = link.downstreams[index]
-        if (now_s >= deferral.deadline_s or not downstream.requested_ranges) and deferred.is_empty(deferral, now_s):
-            del deferred.deferrals[index]
-            update_queues(node, downstream.channel)
+    downstreams = link.downstreams
+    for index in [
+        index
+        for index, deferral in deferred.deferrals.items()
+        if (not downstreams[index].requested_ranges or now_s >= deferral.deadline_s)
+        and deferred.is_empty(deferral, now_s)
+    ]:
+        del deferred.deferrals[index]
+        _update_deferred_queues(downstreams[index].channel)
     return delay_s
 
 
@@ -68,14 +72,12 @@ def withhold_frame(node: NodeState, downstream: Downstream, sequence: int, frame
     """Record that the child does not get frame `sequence` live. It is sent if the child requests it."""
     downstream.withheld_sequences.add(sequence)
     downstream.queued_frames.pop(sequence, None)
-    if frame is None or not downstream.requested_ranges:
-        return
     # A range with an open end also covers frames that the node did not know of when the request arrived.
     ranges = [each for each in downstream.requested_ranges if each.first_sequence <= sequence <= each.last_sequence]
-    if ranges:
+    if ranges and frame is not None:
         downstream.awaited_frames.pop(sequence, None)
         downstream.link.replaying_downstreams[downstream] = None
-        frame_range = min(ranges, key=_get_priority)
+        frame_range = min(ranges, key=_get_priority) if len(ranges) > 1 else ranges[0]
         _queue_frame(node, downstream, sequence, frame, frame_range, _check_staleness(downstream, frame_range))
 
 
@@ -112,7 +114,7 @@ def receive_replay_limit(node: NodeState, channel: Channel, message: ReplayLimit
 
 def forward_replay_limit(node: NodeState, channel: Channel) -> None:
     """Tell those who wait for frames below the buffer's `replay_limit` that they will not arrive."""
-    for downstream in channel.get_granted_downstreams():
+    for downstream in channel.children.downstreams.values():
         if downstream.awaited_frames:
             serve_requests(node, downstream)
     if channel.viewers.listener is not None:
@@ -122,6 +124,13 @@ def forward_replay_limit(node: NodeState, channel: Channel) -> None:
 def update_queues(node: NodeState, channel: Channel) -> None:
     channel.children.update_queues()
     node.mark_changed(channel)
+
+
+def _update_deferred_queues(channel: Channel) -> None:
+    """A deferral changes only where the frames go, so the channel stays on the hot path and needs no update."""
+    channel.children.update_queues()
+    if channel.is_steady:
+        channel.enter_hot_path(channel.buffer.table.steady_sources[channel.buffer.slot])
 
 
 def _get_priority(frame_range: FrameRange) -> tuple[Purpose, float]:
@@ -142,9 +151,10 @@ def _select_frames(node: NodeState, downstream: Downstream) -> dict[int, FrameRa
                 first_sequence, has_expired_range = limit, True
                 if frame_range.purpose is not Purpose.LIVE:  # A viewer can use only a complete replay.
                     continue
-        for sequence in range(max(first_sequence, last_sequence - MAX_RANGE_LENGTH), last_sequence + 1):
-            if sequence not in requests and _is_frame_owed(downstream, sequence):
-                requests[sequence] = frame_range
+        sequences = range(max(first_sequence, last_sequence - MAX_RANGE_LENGTH), last_sequence + 1)
+        is_all_owed = last_sequence <= downstream.grant_sequence and not entries
+        for sequence in sequences if is_all_owed else filter(partial(_is_frame_owed, downstream), sequences):
+            requests.setdefault(sequence, frame_range)
     if has_expired_range:
         message = ReplayLimit(downstream.channel.index, limit, buffer.find_retained_range())
         message.expiry_ages = encode_history(buffer.select_expiry_history(), node.clock())
@@ -165,10 +175,8 @@ def _is_frame_owed(downstream: Downstream, sequence: int) -> bool:
 def _check_staleness(downstream: Downstream, frame_range: FrameRange) -> bool:
     """Return whether the streams that lacked `frame_range` have ended, as when its request has outlasted an outage."""
     buffer = downstream.channel.buffer
-    first_frame, last_frame = buffer.get(frame_range.first_sequence), buffer.get(buffer.last_sequence)
-    if frame_range.purpose is Purpose.LIVE and last_frame is not None:
-        if frame_range.first_sequence <= buffer.expired_sequence:
-            first_frame = buffer.get(buffer.expired_sequence + 1)
+    if (last_frame := buffer.find_frame(buffer.last_sequence)) is not None and frame_range.purpose is Purpose.LIVE:
+        first_frame = buffer.find_frame(max(frame_range.first_sequence, buffer.expired_sequence + 1))
         read_time_us = downstream.channel.clocks.read_ingest_time_us
         if read_time_us(last_frame) - read_time_us(first_frame or last_frame) > RECOVERY_BOUND_S * 1e6:
             # The child repeats the request without the frames that have arrived.
@@ -190,18 +198,25 @@ def _queue_frame(
     fps = node.plan.directory.channels[downstream.channel.index].fps
     entry = shaper.replay_queue.add_frame(frame, frame_range, fps, sent_size, is_stale)
     downstream.queued_frames[sequence] = entry
-    shaper.has_backlog, deferrals = True, downstream.link.deferred_frames.deferrals
+    shaper.has_backlog = True
+    if downstream.channel.index not in downstream.link.deferred_frames.deferrals and entry.priority is Purpose.LIVE:
+        _defer_live_frames(node, downstream, sequence, frame_range, fps)
+
+
+def _defer_live_frames(
+    node: NodeState, downstream: Downstream, sequence: int, frame_range: FrameRange, fps: float
+) -> None:
+    """Let the subscription's live frames wait for the missed frame `sequence`."""
     # Long after a join or a move, only the repair of one grandchild requests earlier frames. The others must not wait.
     age_s = (downstream.channel.buffer.last_sequence - downstream.grant_sequence) / fps
     is_settled = downstream.kind is not RequestKind.REPAIR and age_s > SUSPICION_TIMEOUT_S
-    is_child_waiting = sequence > downstream.grant_sequence or not is_settled
-    if entry.priority is Purpose.LIVE and is_child_waiting and downstream.channel.index not in deferrals:
+    if sequence > downstream.grant_sequence or not is_settled:
         excess_delay_s = max(0.0, downstream.notified_delay_ms / 1000 - _SHORT_PATH_DELAY_S)
         deadline_s = frame_range.deadline_s - _DEFERRAL_REDUCTION_FACTOR * excess_delay_s
         if downstream.kind is not RequestKind.MOVE:
             # The child's timeout omits the delay of the detection and of each hop's request. The frame count does not.
             outage_age_s = (downstream.channel.buffer.last_sequence + 1 - frame_range.first_sequence) / fps
             deadline_s = min(deadline_s, node.clock() + REPAIR_DURATION_S - outage_age_s)
-        deferrals[downstream.channel.index] = Deferral(deadline_s)
+        downstream.link.deferred_frames.deferrals[downstream.channel.index] = Deferral(deadline_s)
         node.holding_links[downstream.link] = None
-        update_queues(node, downstream.channel)
+        _update_deferred_queues(downstream.channel)

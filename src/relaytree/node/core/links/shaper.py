@@ -18,7 +18,11 @@ from relaytree.node.core.buffers.replay_queue import QueuedFrame, ReplayQueue
 from relaytree.node.core.buffers.send_queue import NO_QUEUE, NOT_SENT, SendQueue
 from relaytree.node.core.links.flush_kernels import ShaperState, charge_write, compute_wire_size, has_tokens
 from relaytree.node.core.wire import (
+    CONTROL_KIND,
     FRAGMENT_HEADER_SIZE,
+    FRAGMENT_KIND,
+    FRAME_HEADER_SIZE,
+    FRAME_KIND,
     FRAME_ROUTING_HEADER,
     MessageKind,
     encode_fragment,
@@ -51,7 +55,6 @@ LIVE_FRAGMENT_DURATION_S = 0.005
 MIN_LIVE_FRAGMENT_BYTES = 32768
 
 _LIVE_KINDS = MessageKind.FRAME, MessageKind.LIVE_FRAGMENT
-_CONTROL_KIND = int(MessageKind.CONTROL)
 
 
 class Connection(Protocol):
@@ -192,7 +195,7 @@ class Shaper(ShaperState):
     def remove_backlog_frames(self, retained_channels: Container[int] = ()) -> list[Buffer]:
         """Remove the frames of the backlog, except for its first message. Return the last message of each."""
         channels = {
-            message[1] << 8 | message[2] for message in islice(self._backlog, 1, None) if message[0] != _CONTROL_KIND
+            message[1] << 8 | message[2] for message in islice(self._backlog, 1, None) if message[0] != CONTROL_KIND
         }
         if all(channel in retained_channels for channel in channels):  # As at each check of a full socket.
             return []
@@ -244,7 +247,7 @@ class Shaper(ShaperState):
     def _move_queue_to_backlog(self) -> None:
         size = self.queue.size_bytes
         for buffer in self.queue.collect_messages():
-            self._backlog.extend(split_frames(buffer))
+            self._backlog += split_frames(buffer) if buffer[0] == FRAME_KIND else (buffer,)
         self.backlog_bytes += size
         self.live_bytes += size
         self._unblocked_bucket.consume_tokens(self._clock(), size)
@@ -330,17 +333,19 @@ class Shaper(ShaperState):
 
     def _add_fragments(self, budget: int, flush_interval_s: float, now_s: float) -> None:
         """Append requested frames to the backlog, as far as `budget` exceeds the backlog and their reserve."""
-        while (entry := self.replay_queue.get_next_frame(now_s)) is not None and entry.frame is not None:
-            reserve_bytes = int(self._compute_reserve_bytes(entry, now_s, flush_interval_s))
-            room = budget - reserve_bytes - self.backlog_bytes - FRAGMENT_HEADER_SIZE
+        max_reserve_bytes = self._limit_reserve_bytes(self._live_burst_bytes, flush_interval_s)
+        while (entry := self.replay_queue.get_next_frame(now_s)) is not None and (frame := entry.frame) is not None:
+            room = budget - self.backlog_bytes - FRAGMENT_HEADER_SIZE
+            if room < max_reserve_bytes + len(frame) + MIN_FRAGMENT_BYTES:
+                room -= int(self._compute_reserve_bytes(entry, now_s, flush_interval_s))
             if room < MIN_FRAGMENT_BYTES:
                 self._replay_flush_time_s = now_s
                 return
-            fragment = encode_fragment(MessageKind.FRAGMENT, entry.frame, entry.sent_size, room)
+            fragment = encode_fragment(FRAGMENT_KIND, frame, entry.sent_size, room)
             entry.sent_size += len(fragment) - FRAGMENT_HEADER_SIZE
             self._backlog.append(fragment)
             self.backlog_bytes += len(fragment)
-            if is_end_of_frame(fragment):
+            if entry.sent_size == len(frame) - FRAME_HEADER_SIZE:
                 entry.frame, entry.is_sent = None, True
 
     def compute_flush_delay_s(self, now_s: float) -> float:

@@ -11,7 +11,7 @@ from relaytree.model.refusal import Refusal
 from relaytree.model.sizing import Descriptor, Load, compute_channel_load
 from relaytree.node.core.buffers.expiry_history import encode_history
 from relaytree.node.core.buffers.ranges import decode_range
-from relaytree.node.core.forwarding import clock_notices, frames, histories, paced_subscriptions, replays
+from relaytree.node.core.forwarding import frames, histories, paced_subscriptions, replays
 from relaytree.node.core.state import Channel, Downstream, NodeState, OutgoingLink, Overdraft, Phase
 from relaytree.node.core.subscriptions import admission_probes, missing_frames
 from relaytree.node.core.subscriptions.end_marks import is_origin_for_request
@@ -466,8 +466,8 @@ class DownstreamManager:
         grant = Grant(channel.index, *fields, admission_state, *slowness, buffer.find_retained_range())
         if not downstream.requested_ranges:  # Otherwise a repair's replay requires the link's tokens.
             grant.expiry_ages = encode_history(buffer.select_expiry_history(), now_s)
+        grant.clock_offsets_ms = channel.clocks.offsets_ms
         node.send_to_child(link, grant)
-        clock_notices.announce_offsets(node, downstream)
         downstream.grant_sequence = state.last_sequence
         frames.forward_earlier_fragments(downstream)
         if downstream.requested_ranges:

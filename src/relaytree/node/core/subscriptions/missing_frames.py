@@ -84,6 +84,15 @@ def is_frame_missing(channel: Channel, last_sequence: int, purpose: Purpose = Pu
     return bool(ranges) and any(each.first_sequence <= last_sequence and each.purpose <= purpose for each in ranges)
 
 
+def is_replay_under_way(channel: Channel) -> bool:
+    """Return whether the only parent has the request for the only hole, whose last frame will cause an update."""
+    route, ranges, buffer = channel.route, channel.missing_ranges, channel.buffer
+    if route.active is None or route.previous or route.candidate or not route.active.is_healthy or len(ranges) != 1:
+        return False
+    is_end_of_hole = ranges[0].last_sequence == buffer.last_sequence or ranges[0].last_sequence + 1 in buffer
+    return is_end_of_hole and ranges[0].purpose is Purpose.LIVE and route.active.requested_ranges == ranges
+
+
 def request_frames(node: NodeState, channel: Channel, now_s: float) -> None:
     """Send the channel's ranges to its parent if they have changed. The request replaces the previous one."""
     route = channel.route

@@ -24,6 +24,7 @@ from relaytree.node.core.state import (
     IncomingLink,
     NodeState,
     Phase,
+    RouteState,
     Standby,
     Upstream,
     has_count_changed,
@@ -83,6 +84,13 @@ _ANSWER_TYPES = Ready, Grant, Refuse
 def _is_outdated(candidate: Upstream) -> bool:
     """Return whether a catch-up has put the channel behind its origin since the request."""
     return candidate.channel.is_behind_origin and not (candidate.is_behind_origin or candidate.phase is Phase.READY)
+
+
+def _is_awaiting_parent(route: RouteState) -> bool:
+    """Return whether a repair waits for the answer of the first parent that it asked. Its next poll is scheduled."""
+    candidate = route.candidate
+    is_pending = candidate is not None and candidate.is_repair and candidate.link.source in route.parents
+    return is_pending and not (route.tried_parents or route.retry_time_s)
 
 
 def _is_repaired_above(channel: Channel, demand: Demand) -> bool:
@@ -168,6 +176,9 @@ class UpstreamManager:
         elif isinstance(message, PacingNotice):
             frames.receive_pacing_notice(self._node, upstream, message)
         elif isinstance(message, PathNotice):
+            # A change of one link's measured delay causes a notice for each of its channels, at every descendant.
+            is_same_path = channel.is_steady and message.delay_ms == upstream.delay_ms and not message.is_slow
+            is_only_delay_measured = is_same_path and message.watermark <= channel.watermark
             upstream.notified_state, upstream.delay_ms = message.state, message.delay_ms
             upstream.update_path_state()
             upstream.excess_delay_ms = message.excess_delay_ms
@@ -180,7 +191,10 @@ class UpstreamManager:
                 self._adopt_slowness(upstream, message.is_slow, message.slowdown_age_ms)
             channel.buffer.note_sequence(message.last_sequence)
             channel.buffer.note_keyframe(message.keyframe_sequence)
-            (self._node.request_update if upstream.is_healthy else self._node.mark_changed)(channel)
+            if not upstream.is_healthy:
+                self._node.mark_changed(channel)
+            elif not is_only_delay_measured or channel.children.downstreams or channel.buffer.new_holes:
+                self._node.request_update(channel)
         elif isinstance(message, ClockNotice):
             upstream.clock_offsets_ms = message.offsets_ms
             clock_notices.adopt_parent_offsets(self._node, upstream)
@@ -329,9 +343,8 @@ class UpstreamManager:
         """Adopt the route of an epoch."""
         route = channel.route
         candidate, loss_time_s = route.candidate, route.loss_time_s
-        is_awaiting_parent = candidate is not None and candidate.is_repair and candidate.link.source in parents
-        if is_awaiting_parent and parents == route.parents and not (route.tried_parents or route.retry_time_s):
-            return  # Its next poll is scheduled, and one failure causes many epochs.
+        if parents == route.parents and _is_awaiting_parent(route):
+            return
         # A repair that is still pending yields to a new primary parent, whose path is shorter.
         is_overdue = loss_time_s is not None and self._node.clock() >= loss_time_s + timing.MAX_RETRY_DELAY_S
         if candidate is not None and (
@@ -428,13 +441,54 @@ class UpstreamManager:
             )
         self._node.request_poll(channel)
 
+    def is_awaiting_epoch(self, channel: Channel) -> bool:
+        """Return whether an epoch that keeps the parents of `channel`, which is off its primary one, concerns it.
+
+        One failure causes many epochs, and none of them should cost an update of each channel that it has affected.
+        """
+        node, route, now_s = self._node, channel.route, self._node.clock()
+        if _is_awaiting_parent(route):
+            return False
+        if route.tried_parents or route.retry_count or route.previous is not None:
+            return True
+        if (
+            not channel.is_healthy
+        ):  # Below a silent site, only a new primary parent or the loss of its link ends the wait.
+            is_unrouted = route.parents[0] == route.last_parent and route.parents[0] in node.plan.incoming_links
+            is_waiting = channel.children.path_state is PathState.AWAITING_PLAN and route.candidate is None
+            return not (is_waiting and is_unrouted)
+        if route.candidate is not None:
+            return route.candidate.kind is not RequestKind.MOVE
+        if (link := node.incoming_links.get(route.parents[0])) is None:
+            return route.parents[0] in node.plan.incoming_links
+        is_retry_near = now_s < route.retry_time_s <= now_s + timing.OVERLAP_DURATION_S
+        return not (is_retry_near and (node.is_busy(now_s) or link.is_source_busy(now_s)))
+
+    def check_advanced_channels(self, now_s: float) -> None:
+        """Request the updates that frames have made necessary. Most frames of a move only continue its wait."""
+        node = self._node
+        channels, node.advanced_channels = node.advanced_channels, {}
+        for channel in channels:
+            candidate = channel.route.candidate
+            has_other_work = channel.children.waiting_downstreams or channel.missing_ranges or channel.route.previous
+            has_other_work = has_other_work or channel in node.updates or channel.index in node.plan.former_trees
+            is_waiting = channel.is_healthy and not has_other_work and candidate is not None and candidate.is_subscribed
+            if is_waiting and candidate is not None and candidate.standby is not None:
+                is_waiting = self._check_standby(candidate, now_s) is moves.Decision.WAIT
+            if not is_waiting:
+                node.mark_changed(channel)
+
+    def apply_arrivals(self, channel: Channel, now_s: float) -> None:
+        """The first step of an update, which may deliver frames. The later steps serve the requests that those make."""
+        if channel.missing_ranges or channel.buffer.new_holes:
+            missing_frames.update_ranges(channel, now_s)
+        if channel.route.candidate is not None and channel.route.candidate.standby is not None:
+            self._advance_standby(channel.route.candidate, now_s)
+            self._node.updates.discard(channel)
+
     def update_upstreams(self, channel: Channel, now_s: float) -> PathState:
         """Open and close subscriptions for a channel that has viewers or children; return the state of its path."""
         route = channel.route
-        if channel.missing_ranges or channel.buffer.new_holes:
-            missing_frames.update_ranges(channel, now_s)
-        if route.candidate is not None and route.candidate.standby is not None:
-            self._advance_standby(route.candidate, now_s)
         if channel.catch_up.has_takeover or channel.children.waiting_downstreams:
             _update_takeover(self._node, channel)
         if route.candidate is not None or route.previous is not None:
@@ -465,7 +519,9 @@ class UpstreamManager:
         elif channel.children.path_state is PathState.AWAITING_PLAN:
             deadlines_s.append(site_losses.compute_wait_end_s(self._node, channel))
         elif channel.missing_ranges:
-            deadlines_s += now_s + timing.SUSPICION_TIMEOUT_S, *[each.deadline_s for each in channel.missing_ranges]
+            deadlines_s += [each.deadline_s for each in channel.missing_ranges]
+            if not missing_frames.is_replay_under_way(channel):
+                deadlines_s.append(now_s + timing.SUSPICION_TIMEOUT_S)
         if route.retry_time_s > now_s:
             deadlines_s.append(route.retry_time_s)
         return min(deadlines_s) if deadlines_s else math.inf
@@ -502,10 +558,17 @@ class UpstreamManager:
         else:
             self._activate_upstream(upstream, grant)
 
+    def _check_standby(self, upstream: Upstream, now_s: float) -> moves.Decision:
+        decision, channel = moves.decide_move(self._node, upstream, now_s), upstream.channel
+        if decision is moves.Decision.WAIT and channel.route.active is not None:
+            # No parent has a lower watermark, so no descendant has a higher one.
+            channel.raise_watermark(min(channel.route.active.watermark, upstream.watermark))
+        return decision
+
     def _advance_standby(self, upstream: Upstream, now_s: float) -> None:
         node, channel, standby = self._node, upstream.channel, upstream.standby
         assert standby is not None
-        decision = moves.decide_move(node, upstream, now_s)
+        decision = self._check_standby(upstream, now_s)
         if decision is moves.Decision.COMPLETE:
             self._activate_upstream(upstream, standby.grant)
             for message in standby.messages:
@@ -522,8 +585,6 @@ class UpstreamManager:
                 node.avoid_link(upstream.link, timing.AVOIDANCE_DURATION_S)
             name = node.get_node_name(upstream.link.source)
             self.fail_upstream(upstream, Refusal("unreachable", f"the path through {name} does not carry the channel"))
-        elif channel.route.active is not None:  # No parent has a lower watermark, so no descendant has a higher one.
-            channel.raise_watermark(min(channel.route.active.watermark, upstream.watermark))
 
     def _activate_upstream(self, upstream: Upstream, grant: Grant) -> None:
         node, channel, now_s = self._node, upstream.channel, self._node.clock()
@@ -561,6 +622,9 @@ class UpstreamManager:
         node.counters.switchover_count += upstream.kind is RequestKind.MOVE and route.previous is not None
         if viewers.watcher is not None and (viewers.listener is None or route.loss_time_s is not None):
             viewers.notify_grant(upstream.grant_sequence)
+        upstream.clock_offsets_ms = grant.clock_offsets_ms
+        if grant.clock_offsets_ms:
+            clock_notices.adopt_parent_offsets(node, upstream)
 
     def _is_late_failover(self, channel: Channel, grant: Grant) -> bool:
         """Return whether the new origin's first frames would be late for streams that the former one kept live."""
