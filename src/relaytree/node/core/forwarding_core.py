@@ -550,7 +550,8 @@ class ForwardingCore:
         deadline_s = min(deadline_s, self._floors.check_links(self.links.outgoing.busy_links, now_s))
         for channel, time_s in node.channel_deadlines_s.items():
             if time_s <= now_s:
-                node.request_poll(channel)
+                candidate = channel.route.candidate
+                (node.note_progress if candidate is not None and candidate.standby else node.request_poll)(channel)
             deadline_s = min(deadline_s, time_s)
         if now_s >= self._pause_end_s + PAUSE_RECOVERY_TIMEOUT_S:
             self._end_paused_streams()

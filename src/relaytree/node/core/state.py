@@ -374,6 +374,7 @@ class Downstream:
     notified_admission_state: AdmissionState = AdmissionState.ADMITTED
     requested_ranges: list[FrameRange] = field(default_factory=list)
     stale_deadline_s: float = -math.inf  # No running stream waits for a range whose deadline is earlier.
+    checked_span: tuple[FrameRange, int] | None = None  # The range and the newest frame of the latest check of that.
     withheld_sequences: set[int] = field(default_factory=set)  # Frames after the grant that were not sent live.
     # Of the requested frames, by sequence number: those that are queued or sent, and those that the node lacks too.
     queued_frames: dict[int, QueuedFrame] = field(default_factory=dict)
@@ -649,9 +650,7 @@ class NodeState:
         self.overload = OverloadState(name, generator, lambda: self.updates.backlog_start_s)
         # Dictionaries with None values are ordered sets, which keep a simulation deterministic.
         self.channel_deadlines_s: dict[Channel, float] = {}
-        self.advanced_channels: dict[
-            Channel, None
-        ] = {}  # With a request for a parent, and a frame since the last poll.
+        self.advanced_channels: dict[Channel, None] = {}  # Those of `note_progress` since the last poll.
         self.spare_polls: dict[Channel, SparePoll] = {}
         self.due_spare_polls: dict[Channel, None] = {}
         self.pending_outboxes: dict[IncomingLink, None] = {}
@@ -719,7 +718,7 @@ class NodeState:
         channel.leave_hot_path()
 
     def note_progress(self, channel: Channel) -> None:
-        """Like `mark_changed`, for a frame off the hot path that opens or closes no hole."""
+        """Like `mark_changed`, for an event that mostly continues a move's wait, such as a frame without a hole."""
         if channel.route.candidate is None:
             self.mark_changed(channel)
         else:

@@ -147,7 +147,8 @@ class ReplayBuffer(Mapping[int, Buffer]):
         start, stop = max(start, min_sequence), min(stop, limit)
         if start >= stop:
             start = stop = 0
-        own_sequence = max(filter(limit.__gt__, self), default=-1)
+        has_earlier_frames = self._earlier_positions or self._get_tail_sequences().start < limit
+        own_sequence = max(filter(limit.__gt__, self), default=-1) if has_earlier_frames else -1
         if own_sequence >= start:
             own_start = self.find_contiguous_start(own_sequence)
             start, stop = min(start, own_start) if own_start <= stop else own_start, max(stop, own_sequence + 1)

@@ -7,6 +7,7 @@ from itertools import chain
 from relaytree.model.rate_requests import Purpose
 from relaytree.node.core.buffers.expiry_history import decode_history, encode_history
 from relaytree.node.core.buffers.ranges import FrameRange
+from relaytree.node.core.buffers.replay_queue import SENT_FRAME
 from relaytree.node.core.links.deferred_frames import Deferral
 from relaytree.node.core.state import Channel, Downstream, NodeState, OutgoingLink, Upstream
 from relaytree.node.core.wire import IngestTimeNotice, ReplayLimit, RequestKind
@@ -175,8 +176,11 @@ def _is_frame_owed(downstream: Downstream, sequence: int) -> bool:
 def _check_staleness(downstream: Downstream, frame_range: FrameRange) -> bool:
     """Return whether the streams that lacked `frame_range` have ended, as when its request has outlasted an outage."""
     buffer = downstream.channel.buffer
-    if (last_frame := buffer.find_frame(buffer.last_sequence)) is not None and frame_range.purpose is Purpose.LIVE:
+    last_sequence = buffer.last_sequence
+    is_changed = downstream.checked_span != (frame_range, last_sequence) and frame_range.purpose is Purpose.LIVE
+    if is_changed and (last_frame := buffer.find_frame(last_sequence)) is not None:
         first_frame = buffer.find_frame(max(frame_range.first_sequence, buffer.expired_sequence + 1))
+        downstream.checked_span = None if first_frame is None else (frame_range, last_sequence)
         read_time_us = downstream.channel.clocks.read_ingest_time_us
         if read_time_us(last_frame) - read_time_us(first_frame or last_frame) > RECOVERY_BOUND_S * 1e6:
             # The child repeats the request without the frames that have arrived.
@@ -190,6 +194,10 @@ def _queue_frame(
     shaper, entry, sent_size = downstream.link.shaper, downstream.queued_frames.get(sequence), 0
     if entry is None or entry.frame is None:
         node.counters.replayed_frame_count += 1
+        is_awaited = frame_range.purpose is Purpose.LIVE and not is_stale and node.clock() < frame_range.deadline_s
+        if is_awaited and shaper.try_append_replay(frame):
+            downstream.queued_frames[sequence] = SENT_FRAME
+            return
     elif entry.purpose is frame_range.purpose:
         entry.deadline_s = frame_range.deadline_s
         return

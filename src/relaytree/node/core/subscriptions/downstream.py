@@ -277,8 +277,8 @@ class DownstreamManager:
             is_exempt = (is_limited and not overload.cpu.is_core_full(now_s)) or node.has_high_priority(request.channel)
             if kind is RequestKind.MOVE or not is_exempt:
                 return refusal
-        is_new_work = kind is not RequestKind.REPAIR and not node.has_high_priority(request.channel)
-        if is_new_work and (refusal := overload.get_backlog_refusal(now_s)) is not None:
+        refusal = None if kind is RequestKind.REPAIR else overload.get_backlog_refusal(now_s)
+        if refusal is not None and not node.has_high_priority(request.channel):
             return refusal
         if kind is RequestKind.MOVE and now_s < overload.ingress_limit_time_s + AVOIDANCE_DURATION_S:
             return overload.describe_ingress_shortage()
@@ -506,8 +506,10 @@ class DownstreamManager:
         shaper.set_load(link.load)
         if link.join_slack_ms < row.queue_delay_ms:  # The planner sized the link without knowing of that join.
             row = row._replace(queue_delay_ms=link.join_slack_ms)
-        required_kbps = admission.compute_link_requirement_kbps(row, link.load) if link.downstreams else 0
         had_excess = shaper.rate_kbps > row.limit_kbps
+        required_kbps = (
+            admission.compute_link_requirement_kbps(row, link.load) if had_excess and link.downstreams else 0
+        )
         shaper.set_rate(min(row.reserved_kbps, max(row.limit_kbps, min(required_kbps, shaper.rate_kbps))))
         if had_excess and shaper.rate_kbps <= row.limit_kbps:
             self._node.report_confirmation()

@@ -4,14 +4,14 @@ import math
 from collections.abc import Container, Iterator
 from typing import NamedTuple
 
-from relaytree.model.admission import MIN_DEPUTY_SPARE_SHARE, add_load, can_admit_load
+from relaytree.model.admission import MIN_DEPUTY_SPARE_SHARE, add_load, can_admit_load, is_within_join_limit
 from relaytree.model.node_plan import NO_NODE, Link
 from relaytree.model.rate_requests import Purpose
 from relaytree.model.sizing import compute_channel_load
 from relaytree.node.core.state import Channel, IncomingLink, NodeState, Phase
 from relaytree.node.core.subscriptions.revocation import check_planned_capacity
 from relaytree.node.core.wire import PathState, RequestKind
-from relaytree.node.timing import PATH_SEARCH_DURATION_S, SUSPICION_TIMEOUT_S
+from relaytree.node.timing import JOIN_REPORT_DELAY_S, PATH_SEARCH_DURATION_S, SUSPICION_TIMEOUT_S
 
 
 class Demand(NamedTuple):
@@ -97,6 +97,8 @@ def _iterate_parents(node: NodeState, channel: Channel, demand: Demand) -> Itera
     elif demand.kind is RequestKind.REPAIR and _has_failed_primary_path(channel):
         # The failure may be anywhere on the primary path, and only the backup plane has spare capacity for it.
         parents = [backup, primary]
+    elif demand.kind is RequestKind.JOIN and _has_only_backup_headroom(node, channel):
+        parents = [backup, primary]
     else:
         parents = [primary, backup]
     if demand.requires_backup and demand.kind is RequestKind.REPAIR:
@@ -112,6 +114,22 @@ def _iterate_parents(node: NodeState, channel: Channel, demand: Demand) -> Itera
         yield from parents
         if demand.kind is RequestKind.JOIN:
             yield from find_substitute_relays(node, channel)
+
+
+def _has_only_backup_headroom(node: NodeState, channel: Channel) -> bool:
+    """Return whether the node's own load shows that the primary parent would refuse a join, and the backup would not.
+
+    Over a long link, the request to the primary parent also causes the early report of the join.
+    """
+    primary_link, backup_link = map(node.incoming_links.get, channel.route.parents)
+    if primary_link is None or backup_link is None:
+        return False
+    rate_kbps = node.plan.get_descriptor(channel.index).mean_kbps
+    if is_within_join_limit(primary_link.row, primary_link.load_kbps + rate_kbps):
+        return False
+    may_be_exempt = channel.index in node.plan.event_channels or not node.has_leader
+    is_short = 2 * primary_link.row.fixed_delay_ms < 1000 * JOIN_REPORT_DELAY_S
+    return is_short and not may_be_exempt and is_within_join_limit(backup_link.row, backup_link.load_kbps + rate_kbps)
 
 
 def has_new_idle_primary(node: NodeState, channel: Channel) -> bool:

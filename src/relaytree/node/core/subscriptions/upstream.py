@@ -161,7 +161,7 @@ class UpstreamManager:
         if isinstance(message, _ANSWER_TYPES):
             if message.subscription_id == upstream.subscription_id:
                 self._handle_answer(upstream, message)
-                self._node.mark_changed(channel)
+                (self._node.mark_changed if upstream.standby is None else self._node.note_progress)(channel)
         elif isinstance(message, AdmissionNotice):
             upstream.parent_admission_state = min(upstream.parent_admission_state, message.state)
             admission_probes.update_probes(self._node, [channel], self._node.clock())
@@ -465,18 +465,27 @@ class UpstreamManager:
         return not (is_retry_near and (node.is_busy(now_s) or link.is_source_busy(now_s)))
 
     def check_advanced_channels(self, now_s: float) -> None:
-        """Request the updates that frames have made necessary. Most frames of a move only continue its wait."""
+        """Request the updates that are necessary after `NodeState.note_progress`."""
         node = self._node
         channels, node.advanced_channels = node.advanced_channels, {}
         for channel in channels:
-            candidate = channel.route.candidate
-            has_other_work = channel.children.waiting_downstreams or channel.missing_ranges or channel.route.previous
-            has_other_work = has_other_work or channel in node.updates or channel.index in node.plan.former_trees
-            is_waiting = channel.is_healthy and not has_other_work and candidate is not None and candidate.is_subscribed
-            if is_waiting and candidate is not None and candidate.standby is not None:
-                is_waiting = self._check_standby(candidate, now_s) is moves.Decision.WAIT
-            if not is_waiting:
+            if self._continue_move(channel, now_s):
+                node.channel_deadlines_s[channel] = self.get_deadline_s(channel, now_s)
+            else:
                 node.mark_changed(channel)
+
+    def _continue_move(self, channel: Channel, now_s: float) -> bool:
+        """Return whether the channel only waits for the grant of a move, or for the new path to keep up."""
+        node, candidate = self._node, channel.route.candidate
+        if candidate is None or candidate.kind is not RequestKind.MOVE or not candidate.is_subscribed:
+            return False
+        has_other_work = channel.children.waiting_downstreams or channel.missing_ranges or channel.route.previous
+        has_other_deadline = channel.revocation_time_s < math.inf or channel.slowdown.deadline_s < math.inf
+        if has_other_work or has_other_deadline or channel in node.updates or channel.index in node.plan.former_trees:
+            return False
+        if not channel.is_healthy or now_s >= candidate.deadline_s:
+            return False
+        return candidate.standby is None or self._check_standby(candidate, now_s) is moves.Decision.WAIT
 
     def apply_arrivals(self, channel: Channel, now_s: float) -> None:
         """The first step of an update, which may deliver frames. The later steps serve the requests that those make."""

@@ -1,0 +1,123 @@
+"""How many updates and messages a join, a repair and a move take."""
+
+from collections import Counter
+
+import pytest
+
+from benchmarks.subscription_costs import FIRST_LEAF, RELAY, SPARE_RELAY, STANDBY, MemoryNetwork
+from relaytree.model.node_plan import NO_NODE
+from relaytree.node.core.buffers.replay_queue import ReplayQueue
+from relaytree.node.core.forwarding_core import ForwardingCore
+from relaytree.node.core.subscriptions.downstream import DownstreamManager
+from relaytree.node.core.subscriptions.upstream import UpstreamManager
+from relaytree.node.core.wire import PathNotice, PathState
+from tests.node.core.test_subscriptions import (
+    AMPLE_KBPS,
+    ONE_CHANNEL_KBPS,
+    add_viewers,
+    assert_uninterrupted,
+    create_channels,
+    create_overlay,
+)
+
+CHANNEL_COUNT = 20
+
+
+@pytest.fixture
+def counts(monkeypatch):
+    """By node and name: the updates, the received messages, and for node None the frames that wait for a replay."""
+    counts = Counter()
+
+    def count_calls(owner, name, get_key):
+        original = getattr(owner, name)
+
+        def call_method(*arguments, **options):
+            counts[get_key(*arguments)] += 1
+            return original(*arguments, **options)
+
+        monkeypatch.setattr(owner, name, call_method)
+
+    count_calls(ForwardingCore, "_update_channel", lambda core, *_: (core.plan.index, "update"))
+    count_calls(ReplayQueue, "add_frame", lambda *_: (None, "queued frame"))
+    for owner in (UpstreamManager, DownstreamManager):
+        count_calls(owner, "handle_message", lambda self, _, message: (self._node.plan.index, type(message).__name__))
+    return counts
+
+
+def start_network(counts, fps):
+    network = MemoryNetwork(CHANNEL_COUNT, leaf_count=2, fps=fps, time_scale=0)
+    network.run_for(1.0)
+    network.add_viewers(1.0)
+    network.run_for(2.0)
+    counts.clear()
+    return network
+
+
+def assert_served_by(network, parent):
+    channels = [channel for leaf in network.leaves for channel in leaf.core.state.channels.values()]
+    assert [(each.route.active.link.source, each.is_steady) for each in channels] == [
+        (parent, True)
+    ] * 2 * CHANNEL_COUNT
+    assert not network.counts
+
+
+def test_join_takes_two_updates_and_one_answer(counts):
+    network = MemoryNetwork(CHANNEL_COUNT, leaf_count=2, fps=30, time_scale=0)
+    network.run_for(1.0)
+    network.add_viewers(1.0)
+    network.run_for(2.0)
+    assert_served_by(network, RELAY)
+    leaf_counts = {name: count for (node, name), count in counts.items() if node == FIRST_LEAF}
+    assert leaf_counts == {"update": 2 * CHANNEL_COUNT, "Grant": CHANNEL_COUNT}
+
+
+@pytest.mark.parametrize("fps", [5, 30])
+def test_repair_takes_no_update_for_each_epoch_or_frame(counts, fps):
+    network = start_network(counts, fps)
+    network.pause_relay(RELAY, NO_NODE)
+    network.run_for(3.0)
+    assert_served_by(network, STANDBY)
+    assert counts[FIRST_LEAF, "update"] <= 5 * CHANNEL_COUNT
+    assert counts[STANDBY, "update"] <= 3 * CHANNEL_COUNT
+    assert counts[FIRST_LEAF, "PathNotice"] == 0
+
+
+def test_replay_on_a_link_with_ample_tokens_is_not_queued(counts):
+    network = start_network(counts, fps=5)
+    network.pause_relay(RELAY, NO_NODE)
+    network.run_for(3.0)
+    assert_served_by(network, STANDBY)
+    replayed_count = sum(node.core.state.counters.replayed_frame_count for node in network.nodes)
+    assert replayed_count > 3 * CHANNEL_COUNT and counts[None, "queued frame"] < replayed_count / 2
+
+
+@pytest.mark.parametrize("fps", [5, 30, 60])
+def test_updates_of_a_move_do_not_grow_with_the_frame_rate(counts, fps):
+    network = start_network(counts, fps)
+    network.save_epoch(network.now_s, SPARE_RELAY)
+    network.run_for(3.0)
+    assert_served_by(network, SPARE_RELAY)
+    assert counts[FIRST_LEAF, "update"] <= 3 * CHANNEL_COUNT
+    assert counts[SPARE_RELAY, "update"] <= 6 * CHANNEL_COUNT
+
+
+@pytest.mark.parametrize(("node", "parent", "update_count"), [(FIRST_LEAF, RELAY, 0), (RELAY, 1, 1)])
+def test_measured_delay_updates_only_the_channels_with_children(counts, node, parent, update_count):
+    network = start_network(counts, fps=5)
+    core = network.nodes[node].core
+    channel, link = core.state.channels[0], core.state.incoming_links[parent]
+    fields = channel.watermark, channel.buffer.last_sequence, channel.delay_ms
+    core._upstreams.handle_message(link, PathNotice(0, PathState.HEALTHY, *fields, excess_delay_ms=50.0))
+    network.run_for(0.1)
+    assert counts[node, "update"] == update_count
+    assert network.nodes[FIRST_LEAF].core.state.channels[0].excess_delay_ms == 50.0
+
+
+def test_join_does_not_ask_a_primary_parent_whose_link_is_visibly_full(counts):
+    limits_kbps = {(0, 1): AMPLE_KBPS, (0, 2): AMPLE_KBPS, (1, 3): ONE_CHANNEL_KBPS, (2, 3): AMPLE_KBPS}
+    overlay = create_overlay({1: (0, 0), 2: (0, 0), 3: (1, 2)}, limits_kbps, create_channels(2))
+    sinks = add_viewers(overlay, [(3, 0)])
+    counts.clear()
+    sinks += add_viewers(overlay, [(3, 1)])
+    assert_uninterrupted(overlay, sinks)
+    assert (overlay.get_parents(3, 1), counts[1, "Subscribe"], counts[2, "Subscribe"]) == ([2], 0, 1)
