@@ -12,7 +12,8 @@ with `core_count=1` and `cpu_time_scale=2`, fails with these seeds of the load:
 | --- | --- |
 | 9b0c0df9 | 3 of 24: 9, 14 and 21 |
 | 58d72207 | 3 of 32: 7, 9 and 14 |
-| with the fix | none of those three |
+| 58d72207 with the fix | none of those three |
+| 862f4672, which has the fix and other changes | 1 of the seeds 7 to 30: 14 |
 
 **Cause.** A child moved only the excess of the load. The frames that the moved channels had already queued stay in the TCP connection, and the
 measured lag is that of the queue's head, so it understates a queue that ends with a keyframe. In seed 7, 237 kbit/s stayed on a link of 717.
@@ -32,5 +33,8 @@ Shedding still removes only the excess.
 
 **What remains.** On a trunk, further channels wait for 0.5 s after the first move, which tests whether the standby shares the bottleneck. If a throttle causes
 no queue until a large keyframe 1.3 s later, the small channel is late until 2.25 s after the throttle's start.
+
+Seed 14 shows another defect (TH3). A standby leaves the throttled relay in time, but its backup parent's path then reports a slowdown too, and the standby's streams end at their deadline.
+That path probably passes the same relay; it was not traced further. The seed passes or fails with small changes of timing, so it is no strict expected failure.
 
 **Test.** `test_small_channel_leaves_a_link_that_the_backlog_of_a_removed_channel_fills` in `tests/node/core/test_overload.py`.
