@@ -6,7 +6,6 @@ import pytest
 
 from benchmarks.subscription_costs import FIRST_LEAF, RELAY, SPARE_RELAY, STANDBY, MemoryNetwork
 from relaytree.model.node_plan import NO_NODE
-from relaytree.node.core.buffers.replay_queue import ReplayQueue
 from relaytree.node.core.forwarding_core import ForwardingCore
 from relaytree.node.core.subscriptions.downstream import DownstreamManager
 from relaytree.node.core.subscriptions.upstream import UpstreamManager
@@ -25,7 +24,7 @@ CHANNEL_COUNT = 20
 
 @pytest.fixture
 def counts(monkeypatch):
-    """By node and name: the updates, the received messages, and for node None the frames that wait for a replay."""
+    """By node and name: the updates and the received messages."""
     counts = Counter()
 
     def count_calls(owner, name, get_key):
@@ -38,7 +37,6 @@ def counts(monkeypatch):
         monkeypatch.setattr(owner, name, call_method)
 
     count_calls(ForwardingCore, "_update_channel", lambda core, *_: (core.plan.index, "update"))
-    count_calls(ReplayQueue, "add_frame", lambda *_: (None, "queued frame"))
     for owner in (UpstreamManager, DownstreamManager):
         count_calls(owner, "handle_message", lambda self, _, message: (self._node.plan.index, type(message).__name__))
     return counts
@@ -80,15 +78,6 @@ def test_repair_takes_no_update_for_each_epoch_or_frame(counts, fps):
     assert counts[FIRST_LEAF, "update"] <= 5 * CHANNEL_COUNT
     assert counts[STANDBY, "update"] <= 3 * CHANNEL_COUNT
     assert counts[FIRST_LEAF, "PathNotice"] == 0
-
-
-def test_replay_on_a_link_with_ample_tokens_is_not_queued(counts):
-    network = start_network(counts, fps=5)
-    network.pause_relay(RELAY, NO_NODE)
-    network.run_for(3.0)
-    assert_served_by(network, STANDBY)
-    replayed_count = sum(node.core.state.counters.replayed_frame_count for node in network.nodes)
-    assert replayed_count > 3 * CHANNEL_COUNT and counts[None, "queued frame"] < replayed_count / 2
 
 
 @pytest.mark.parametrize("fps", [5, 30, 60])

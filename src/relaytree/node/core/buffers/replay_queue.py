@@ -25,9 +25,6 @@ class QueuedFrame:
     is_sent: bool = False
 
 
-SENT_FRAME = QueuedFrame(_LIVE, None, _LIVE, 0.0, 0, is_sent=True)  # For each frame that has bypassed the queue.
-
-
 class ReplayQueue:
     def __init__(self) -> None:
         self._heap: list[tuple[Purpose, float, int, int, QueuedFrame]] = []  # By priority, due time and sequence.

@@ -7,7 +7,6 @@ from itertools import chain
 from relaytree.model.rate_requests import Purpose
 from relaytree.node.core.buffers.expiry_history import decode_history, encode_history
 from relaytree.node.core.buffers.ranges import FrameRange
-from relaytree.node.core.buffers.replay_queue import SENT_FRAME
 from relaytree.node.core.links.deferred_frames import Deferral
 from relaytree.node.core.state import Channel, Downstream, NodeState, OutgoingLink, Upstream
 from relaytree.node.core.wire import IngestTimeNotice, ReplayLimit, RequestKind
@@ -194,10 +193,6 @@ def _queue_frame(
     shaper, entry, sent_size = downstream.link.shaper, downstream.queued_frames.get(sequence), 0
     if entry is None or entry.frame is None:
         node.counters.replayed_frame_count += 1
-        is_awaited = frame_range.purpose is Purpose.LIVE and not is_stale and node.clock() < frame_range.deadline_s
-        if is_awaited and shaper.try_append_replay(frame):
-            downstream.queued_frames[sequence] = SENT_FRAME
-            return
     elif entry.purpose is frame_range.purpose:
         entry.deadline_s = frame_range.deadline_s
         return

@@ -19,7 +19,6 @@ from relaytree.node.core.buffers.send_queue import NO_QUEUE, NOT_SENT, SendQueue
 from relaytree.node.core.links.flush_kernels import ShaperState, charge_write, compute_wire_size, has_tokens
 from relaytree.node.core.wire import (
     CONTROL_KIND,
-    EXCESS_WATERMARK,
     FRAGMENT_HEADER_SIZE,
     FRAGMENT_KIND,
     FRAME_HEADER_SIZE,
@@ -51,8 +50,6 @@ SPARE_DURATION_S = 0.015
 SPARE_BYTES = 8192
 JITTER_DURATION_S = 0.1
 MIN_FRAGMENT_BYTES = 1024
-# A missed frame bypasses the replay queue if it leaves this share of the bucket to the live frames of the same poll.
-_MIN_BYPASS_TOKEN_SHARE = 0.5
 # A live fragment has the larger of these sizes. A receiver polls once per tick, so shorter ones would save no delay.
 LIVE_FRAGMENT_DURATION_S = 0.005
 MIN_LIVE_FRAGMENT_BYTES = 32768
@@ -171,16 +168,6 @@ class Shaper(ShaperState):
         """Return the tokens that neither the queued messages nor a burst of `burst_bytes` require."""
         tokens = self.bucket.refill_tokens(now_s) - self.backlog_bytes - self.queue.size_bytes
         return tokens - self._limit_reserve_bytes(burst_bytes)
-
-    def try_append_replay(self, frame: Buffer) -> bool:
-        """Add a missed frame to `queue`, and return True, if nothing waits and the next flush has ample tokens."""
-        if self.has_backlog or FRAME_ROUTING_HEADER.unpack_from(frame)[2] == EXCESS_WATERMARK:
-            return False
-        spare_bytes = self.bucket.refill_tokens(self._clock()) - self.queue.size_bytes - len(frame)
-        if spare_bytes < self._typical_burst_bytes or spare_bytes < _MIN_BYPASS_TOKEN_SHARE * self.bucket.capacity:
-            return False
-        self.queue.append(encode_fragment(FRAGMENT_KIND, frame, 0, len(frame)))
-        return True
 
     def compute_token_wait_s(self, now_s: float) -> float:
         if not (self.backlog_bytes and self.rate_kbps):
