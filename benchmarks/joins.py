@@ -124,6 +124,8 @@ class Benchmark:
         self.processes = {"edge": psutil.Process(harness.deployment.get_pid(EDGE))}
         self.processes["relay"] = psutil.Process(harness.deployment.get_pid(RELAY))
         self.ssl_context = harness.deployment.ssl_context if harness.deployment.config.http_tls else None
+        if self.ssl_context is not None:
+            self.ssl_context.set_ecdh_curve("X25519")  # As browsers do. The server pays for the client's choice.
 
     async def open_viewer(self, node: str, channel: int, query: str = "") -> Viewer:
         viewer = Viewer(f"/v1/channels/c{channel}/frames?token={self._deployment.tokens.view}&viewers=3{query}")

@@ -11,6 +11,7 @@ import pytest
 from relaytree.client import RequestError, decode_end
 from relaytree.model.records import RecordKind
 from relaytree.model.refusal import Refusal
+from relaytree.node.core.streams.rate_meter import RateMeter
 from relaytree.node.core.streams.viewer import Viewer
 from relaytree.node.output import capacity
 from relaytree.node.workers import load
@@ -125,7 +126,7 @@ async def test_higher_priority_displaces_the_newest_stream_of_a_full_edge(priori
     nodes = plan.directory.nodes[0], msgspec.structs.replace(plan.directory.nodes[1], viewer_egress_mbps=10)
     channels = CHANNEL, msgspec.structs.replace(CHANNEL, name="channel-2", priority=priority)
     plan.directory = msgspec.structs.replace(plan.directory, nodes=nodes, channels=channels)
-    edge_capacity = capacity.ViewerCapacity(plan, pool, lambda _channel: None)
+    edge_capacity = capacity.ViewerCapacity(plan, pool, lambda _channel: RateMeter())
     sinks, refusals = [RecordingSink(time.monotonic, {}) for _ in range(3)], []
     for sink, channel in zip(sinks, (0, 0, 1), strict=True):
         viewer = Viewer(sink, 1, None)

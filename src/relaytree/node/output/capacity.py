@@ -19,7 +19,9 @@ from dataclasses import dataclass, field
 from relaytree.model.node_plan import NodePlan
 from relaytree.model.refusal import Refusal
 from relaytree.model.reports import ViewerShortage
+from relaytree.node.core.streams.rate_meter import RateMeter
 from relaytree.node.core.streams.viewer import Viewer
+from relaytree.node.output.rate_excess import RateExcess
 from relaytree.node.timing import AVOIDANCE_DURATION_S, CHECK_INTERVAL_S, RECOVERY_BOUND_S
 from relaytree.node.workers.load import WorkerLoad, compute_load
 from relaytree.node.workers.pool import WorkerPool
@@ -48,7 +50,6 @@ _RATE_CHECK_INTERVAL_S = 0.5
 _REFUSAL_RETENTION_S = 5.0  # It covers the interval of a refused viewer's retries.
 _RESERVATION_DURATION_S = RECOVERY_BOUND_S / 4  # For the viewer's round trips after a redirect.
 _MAX_REPORTED_FREE_MBPS = 200.0  # Above the rate of any channel for viewers.
-_RATE_TOLERANCE = 0.05  # A smaller relative difference between a received rate and the plan's is noise.
 
 
 @dataclass(eq=False, slots=True)
@@ -73,12 +74,10 @@ class _WaitingRequest:
 
 
 class ViewerCapacity:
-    def __init__(self, plan: NodePlan, pool: WorkerPool, get_received_mbps: Callable[[int], float | None]) -> None:
-        self._plan, self._pool, self._get_received_mbps = plan, pool, get_received_mbps
-        # What the streams receive above the plan's rates: in sum, and by channel for one stream. Both can be negative.
-        self._excess_mbps = 0.0
-        self._channel_excess_mbps: dict[int, float] = {}
-        self._stream_counts: Counter[int] = Counter()  # By channel.
+    def __init__(self, plan: NodePlan, pool: WorkerPool, get_meter: Callable[[int], RateMeter]) -> None:
+        """`get_meter` must always return the same object for a channel."""
+        self._plan, self._pool = plan, pool
+        self._excess = RateExcess(get_meter)
         self._rate_time_s = -math.inf
         self.admitted_mbps = 0.0  # Of the streams.
         self._pending_mbps = 0.0  # Of the other allocations with `is_start_expected`.
@@ -143,7 +142,7 @@ class ViewerCapacity:
             has_refused = time.monotonic() < self._connection_refusal_time_s + _REFUSAL_RETENTION_S
             return ViewerShortage(refusal.message, 0.0, has_refused or recent_refusal is not None, refusal.reason)
         refusal = recent_refusal or (self.find_full_reason() if self._allocations else None)
-        declared_mbps = self._get_declared_limit_mbps() - max(self._excess_mbps, 0.0)
+        declared_mbps = self._get_declared_limit_mbps() - max(self._excess.total_mbps, 0.0)
         free_mbps = min(declared_mbps, self._compute_network_limit_mbps()) - self.admitted_mbps
         if refusal is None and free_mbps > _MAX_REPORTED_FREE_MBPS:
             return None
@@ -167,7 +166,7 @@ class ViewerCapacity:
         if is_network_full or self._find_full_cpu_reason(load, capacity) or self._find_shared_refusal(0.0):
             return 0.0
         rate_mbps = self.admitted_mbps + self._compute_expected_mbps()
-        declared_share = (rate_mbps + max(self._excess_mbps, 0.0)) / self._get_declared_limit_mbps()
+        declared_share = (rate_mbps + max(self._excess.total_mbps, 0.0)) / self._get_declared_limit_mbps()
         rate_share = max(declared_share, rate_mbps / network_limit_mbps)
         return min(max(1 - max(load / capacity, rate_share, self._pool.get_connection_share()), 0.0), 1.0)
 
@@ -219,6 +218,7 @@ class ViewerCapacity:
             if not self._channel_allocations[allocation.channel]:
                 del self._channel_allocations[allocation.channel]
                 self._priority_counts[self._get_priority(allocation.channel)] -= 1
+                self._excess.remove_channel(allocation.channel)
             self._count_allocation(allocation, -1)
 
     def _get_priority(self, channel: int) -> int:
@@ -273,10 +273,11 @@ class ViewerCapacity:
         self._update_rates()
         allocation.load, allocation.rate_mbps = self._compute_costs(allocation.channel)
         self._allocations[allocation] = None
-        self._priority_counts[self._get_priority(allocation.channel)] += (
-            allocation.channel not in self._channel_allocations
-        )
-        self._channel_allocations.setdefault(allocation.channel, set()).add(allocation)
+        if (channel := allocation.channel) not in self._channel_allocations:
+            self._channel_allocations[channel] = set()
+            self._priority_counts[self._get_priority(channel)] += 1
+            self._excess.add_channel(channel, allocation.rate_mbps)
+        self._channel_allocations[channel].add(allocation)
         self._count_allocation(allocation, 1)
 
     def _count_allocation(self, allocation: Allocation, sign: int) -> None:
@@ -286,8 +287,7 @@ class ViewerCapacity:
         if allocation.is_streaming:
             allocation.worker_load.streaming_load += sign * allocation.load
             self.admitted_mbps = round(self.admitted_mbps + sign * allocation.rate_mbps, 9)
-            self._excess_mbps += sign * self._channel_excess_mbps.get(allocation.channel, 0.0)
-            self._stream_counts[allocation.channel] += sign
+            self._excess.add_streams(allocation.channel, sign)
         elif allocation.is_start_expected:
             self._pending_mbps = round(self._pending_mbps + sign * allocation.rate_mbps, 9)
 
@@ -307,21 +307,13 @@ class ViewerCapacity:
                 self._count_allocation(allocation, -1)
                 allocation.load, allocation.rate_mbps = costs
                 self._count_allocation(allocation, 1)
-            self._excess_mbps -= self._stream_counts[channel] * self._channel_excess_mbps.pop(channel, 0.0)
-            self._add_excess(channel, sample.rate_mbps)
+            self._excess.set_planned_rate(channel, sample.rate_mbps)
 
     def _update_rates(self) -> None:
         """Follow the received rates."""
-        if time.monotonic() >= self._rate_time_s + _RATE_CHECK_INTERVAL_S:
-            self._rate_time_s, self._channel_excess_mbps, self._excess_mbps = time.monotonic(), {}, 0.0
-            for channel, allocations in self._channel_allocations.items():
-                self._add_excess(channel, next(iter(allocations)).rate_mbps)
-
-    def _add_excess(self, channel: int, planned_mbps: float) -> None:
-        excess_mbps = (self._get_received_mbps(channel) or planned_mbps) - planned_mbps
-        if abs(excess_mbps) > _RATE_TOLERANCE * planned_mbps:
-            self._channel_excess_mbps[channel] = excess_mbps
-            self._excess_mbps += self._stream_counts[channel] * excess_mbps
+        if (now_s := time.monotonic()) >= self._rate_time_s + _RATE_CHECK_INTERVAL_S:
+            self._rate_time_s = now_s
+            self._excess.update_rates()
 
     def _answer_waiting_requests(self, worker_load: WorkerLoad) -> None:
         requests, now_s = self._waiting_requests[worker_load], time.monotonic()
@@ -378,7 +370,7 @@ class ViewerCapacity:
     def _find_shared_refusal(self, rate_mbps: float, channel: int = -1) -> Refusal | None:
         """`rate_mbps` is added to the streams, and includes one viewer of `channel`, if that is given."""
         planned_mbps = self.admitted_mbps + rate_mbps
-        received_mbps = planned_mbps + self._excess_mbps + self._channel_excess_mbps.get(channel, 0.0)
+        received_mbps = planned_mbps + self._excess.total_mbps + self._excess.get_stream_mbps(channel)
         for resource, required_mbps, limit_mbps in (
             ("viewer_egress_mbps", max(planned_mbps, received_mbps), self._get_declared_limit_mbps()),
             ("congested viewer network", planned_mbps, self._compute_network_limit_mbps()),

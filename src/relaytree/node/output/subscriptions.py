@@ -91,7 +91,7 @@ def _parse_parameters(request: StreamRequest, permission: Permission) -> tuple[i
 class SubscriptionService:
     def __init__(self, data_plane: DataPlane, pool: WorkerPool) -> None:
         self.counters = StreamCounters()
-        self.capacity = ViewerCapacity(data_plane.plan, pool, lambda channel: self._feeds[channel].rate_meter.rate_mbps)
+        self.capacity = ViewerCapacity(data_plane.plan, pool, lambda channel: self._feeds[channel].rate_meter)
         self.subscriptions: dict[str, tuple[ChannelFeed, Viewer]] = {}
         self._data_plane, self._pool, self._steered_count = data_plane, pool, 0
         self._feeds: dict[int, ChannelFeed] = {}

@@ -97,7 +97,8 @@ class ChannelFeed:
         viewer.request_time_s = now_s if request_time_s is None else request_time_s
         viewer.arrival_time_s = now_s
         if not self._is_watched:
-            self._is_watched, self.rate_meter = True, RateMeter()
+            self._is_watched = True
+            self.rate_meter.clear_rate()
             self._data_plane.watch_channel(self._channel, self)
             self._clocks, self._progress = self._data_plane.get_origin_clocks(self._channel), PathProgress()
             self._clocks.handle_change = self._leave_steady_state

@@ -23,6 +23,9 @@ class RateMeter(SharedRecord):
     def __init__(self) -> None:
         self.min_window_us, self.max_window_us = _MIN_WINDOW_US, _MAX_WINDOW_US
 
+    def clear_rate(self) -> None:
+        self.rate_mbps, self.start_time_us, self.size_bytes = 0.0, 0, 0
+
     def record_frame(self, frame: Buffer, origin_time_us: int) -> None:
         record_size(self, len(frame), frame[RECORD_OFFSET + 1], origin_time_us)
 
