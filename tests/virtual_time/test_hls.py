@@ -89,15 +89,27 @@ def find_longest_wait_s(recording: Recording) -> float:
     return max(later - earlier for earlier, later in itertools.pairwise(changes))
 
 
+async def reload_playlist(http, url, recording: Recording) -> None:
+    """Unlike `follow_playlist`, it waits for no media."""
+    query = ""
+    while True:
+        status, body = await fetch(http, url + query)
+        assert status == 200
+        recording.playlists.append((time.monotonic(), body.decode()))
+        query = "?_HLS_msn={}&_HLS_part={}".format(*parse_playlist(body.decode()).preload_hint.uri.split("."))
+
+
 async def start_at_each_edge(session, clip_path):
     session.publish(clip_path)
     await asyncio.sleep(WARM_UP_S)
-    start_durations_s, recordings = [], []
+    start_durations_s, recordings, reloads = [], [], []
     for edge in sources.EDGES:
         start_time_s = time.monotonic()
         url, _ = await session.open_session(edge)
         start_durations_s.append(time.monotonic() - start_time_s)
         recordings.append(session.follow(url, is_low_latency=edge != "edge-3"))
+        reloads.append(Recording())
+        session.tasks.append(asyncio.create_task(reload_playlist(session.http, url, reloads[-1])))
         await asyncio.sleep(0.7)
     async with (
         Client(session.cluster.tokens["view"]) as client,
@@ -106,14 +118,15 @@ async def start_at_each_edge(session, clip_path):
         records = []
         while len(records) < 6 * sources.FPS:
             records += await subscription.read_records()
-    return start_durations_s, recordings, records
+    return start_durations_s, recordings, reloads, records
 
 
 def test_cold_edges_start_from_the_origins_history_and_serve_the_publishers_bytes(tmp_path):
     # The frame sizes of x264 depend on its thread count, which by default follows the CPUs. 11 is its maximum here.
     options = sources.VIDEO_OPTIONS.replace("300k", "2600k") + " -threads 11"
     clip_path = sources.encode_clip(tmp_path / "clip.ts", 25, options, "640x360")
-    start_durations_s, recordings, records = simulate(tmp_path, 20, start_at_each_edge, clip_path, bitrate_kbps=2900)
+    result = simulate(tmp_path, 20, start_at_each_edge, clip_path, bitrate_kbps=2900)
+    start_durations_s, recordings, reloads, records = result
     assert max(start_durations_s) < 1.0
     assert len(set(check_recordings(*recordings).values())) == 1
     stream = b"".join(frame.payload for frame in sources.split_clip(clip_path))
@@ -121,7 +134,8 @@ def test_cold_edges_start_from_the_origins_history_and_serve_the_publishers_byte
         assert not recording.errors
         assert sum(segment.uri is not None for segment in parse_playlist(recording.playlists[0][1]).segments) >= 3
         assert len(join_media(recording)) > len(stream) / 3 and join_media(recording) in stream
-    assert find_longest_wait_s(recordings[0]) < 0.6
+    assert find_longest_wait_s(recordings[0]) < 0.6  # This player waits for the history's older segments.
+    assert all(len(reload.playlists) > 20 and find_longest_wait_s(reload) < 0.3 for reload in reloads)
     assert {record.kind for record in records} == {RecordKind.FRAME}
     assert b"".join(record.payload for record in records) in stream
 
@@ -528,7 +542,7 @@ async def read_like_ffmpeg(session, clip_path):
     await asyncio.sleep(WARM_UP_S)
     url = urljoin((await session.open_session("edge-1"))[0], "segments.m3u8")
     recording, indexes = session.follow((await session.open_session("edge-1"))[0], is_low_latency=False), []
-    start_time_s = time.monotonic()
+    start_time_s, stall_s = time.monotonic(), 0
     for count in range(11):
         await asyncio.sleep(start_time_s + 2 * count - time.monotonic())
         if count == 2:
@@ -538,6 +552,8 @@ async def read_like_ffmpeg(session, clip_path):
             if index := min((key for key in listed if key > indexes[-1]), default=None) if indexes else max(listed) - 2:
                 break
             await asyncio.sleep(1)  # Half a target duration (RFC 8216, 6.3.4).
+            stall_s += 1
+            assert stall_s <= 2
         assert (await fetch(session.http, urljoin(url, f"{index}.ts")))[0] == 200
         indexes.append(index)
     await asyncio.sleep(2)

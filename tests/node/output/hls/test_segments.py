@@ -228,21 +228,28 @@ def list_media_names(playlist):
 @pytest.mark.parametrize("is_same_publisher", [False, True])
 def test_end_of_a_publication_lists_the_same_last_pictures_as_a_later_discontinuity(picture_count, is_same_publisher):
     origin, pictures, ended, unaware = Origin(), list_pictures(24), create_packager(), create_packager()
+    recently_ended = create_packager()
     origin.publish_all(pictures[:picture_count])
     origin.numberings[0].end_segment()
     origin.publishers[0] = origin.publishers[0] if is_same_publisher else object()
     frames = origin.publish_all(pictures[picture_count:] if is_same_publisher else list_pictures(8))
     for index, frame in enumerate(frames):
         if index == picture_count:
+            recently_ended.end_publication(0.0)
             for silence_s in 0.0, 1.0:
                 ended.end_publication(silence_s)
             last_name = list_media_names(read_playlist(ended))[-1]
             assert int.from_bytes(read_resource(ended, last_name)[-4:]) == picture_count - 1
             assert not ended.is_startable and read_playlist(ended).segments[-1].duration >= 1.2
-        ended.write_frame(frame)
-        unaware.write_frame(frame)
+        for packager in ended, recently_ended, unaware:
+            packager.write_frame(frame)
         if index >= picture_count:
+            for name in "media.m3u8", "segments.m3u8":
+                assert read_resource(recently_ended, name) == read_resource(unaware, name)
             assert read_resource(ended, "media.m3u8") == read_resource(unaware, "media.m3u8")
+            # A short last segment that has been listed with its media cannot become a gap.
+            expected = read_resource(unaware, "segments.m3u8").replace(b"#EXT-X-GAP\n", b"", 1)
+            assert read_resource(ended, "segments.m3u8") == expected
     for name in last_name, *list_media_names(read_playlist(ended)):
         assert read_resource(ended, name) == read_resource(unaware, name)
     assert ended.is_startable
