@@ -107,7 +107,7 @@ def take_section(data: bytearray) -> tuple[list[Buffer], int] | None:
     size_bytes, reduced_count = _SECTION_HEADER.unpack_from(data)
     if len(data) < (end := _SECTION_HEADER.size + size_bytes):
         return None
-    section = memoryview(bytes(data[_SECTION_HEADER.size : end]))
+    section = memoryview(bytes(memoryview(data)[_SECTION_HEADER.size : end]))
     del data[:end]
     return list(split_frames(section)), reduced_count
 
