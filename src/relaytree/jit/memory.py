@@ -56,6 +56,12 @@ def view_memory(address: int, shape: Any, dtype: Any) -> Any:
 
 
 @compile_function
+def view_buffer(buffer: Any, dtype: Any) -> Any:
+    """`np.frombuffer` for a kernel without `uses_heap`, which cannot call that itself."""
+    return np.frombuffer(buffer, dtype)
+
+
+@compile_function
 def get_array_address(array: Any) -> Any:
     """It is signed, so that adding an offset gives an integer."""
     return np.intp(array.ctypes.data)

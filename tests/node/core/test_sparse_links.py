@@ -175,6 +175,18 @@ def test_sparse_nodes_batch_for_longer_only_on_a_busy_host(wait_ratio, expected_
     assert (controller.leaf_tick_s, controller.relay_tick_s) == pytest.approx(expected_ticks_s)
 
 
+@pytest.mark.parametrize(("cpu_share", "expected_tick_s"), [(0.05, tick.MIN_TICK_S), (0.15, tick.MAX_LOADED_TICK_S)])
+def test_loaded_sparse_node_has_the_tick_of_a_loaded_dense_one(cpu_share, expected_tick_s):
+    controller = tick.TickController()
+    for time_s in range(1000, 1010):
+        controller.adjust_tick(time_s, int(1e9 * cpu_share * time_s), 0)
+    assert (controller.leaf_tick_s, controller.relay_tick_s, controller.tick_s) == (
+        expected_tick_s,
+        expected_tick_s,
+        tick.MIN_TICK_S,
+    )
+
+
 def test_deferred_confirmation_is_sent_when_the_planner_waits_for_it():
     overlay, _ = start_overlay(1)
     leaf, report_times_s = overlay.get_process(LEAF).core, []

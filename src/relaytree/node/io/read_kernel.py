@@ -7,7 +7,7 @@ from typing import Any
 import numpy as np
 
 from relaytree.jit.kernels import compile_function, compile_kernel
-from relaytree.jit.memory import WORDS, SharedRecord, define_fields, view_memory
+from relaytree.jit.memory import WORDS, SharedRecord, define_fields, view_buffer, view_memory
 from relaytree.node.core.buffers.send_queue import has_queued_bytes
 from relaytree.node.core.buffers.steady_kernel import (
     END,
@@ -142,7 +142,8 @@ def _read_requests(reader: Any, reader_arrays: Any, block: Any, end: int, max_of
 
 
 @compile_kernel(
-    f"UniTuple(int64, 4)(int64, UniTuple({WORDS}, 5), {TABLE_ARRAYS}, Buffer(uint8, 1, 'C'), {'int64, ' * 4}float64)"
+    f"UniTuple(int64, 4)(int64, UniTuple({WORDS}, 5), {TABLE_ARRAYS}, Buffer(uint8, 1, 'C'), {'int64, ' * 4}float64)",
+    uses_heap=False,
 )
 def read_sockets(
     state_address: int,
@@ -162,11 +163,11 @@ def read_sockets(
     events, for all else. Return the flags, the end of the bytes, the size of the routed frames, and how many of them
     are watched. With `HAS_REST`, the `ReaderState` names rows or requests that are left.
     """
-    reader, data = view_memory(state_address, 1, _READER_STATE)[0], np.frombuffer(block, np.uint8)
+    reader, data = view_memory(state_address, 1, _READER_STATE)[0], view_buffer(block, np.uint8)
     if reader.next_request == NEW_POLL:
         _start_poll(reader, reader_arrays[0])
     end = _read_requests(reader, reader_arrays, data, offset, max_offset)
-    reads = np.frombuffer(reader_arrays[3], np.int64)[: reader.reads_end]
+    reads = view_buffer(reader_arrays[3], np.int64)[: reader.reads_end]
     first_read, size, watched_count = route_reads(
         data, position, buffer_index, reads, table_arrays, now_s - reader.max_silence_s, now_s
     )

@@ -21,6 +21,7 @@ EXTENDED_TICK_S = 0.006  # Unless a request or a frame waits.
 # Work above a share of a tick extends the next, up to a duration, so that each system call moves more frames. The
 # planner's scheduling delay grows with a node's load too. See journal/tick-batching.md.
 LOADED_WORK_SHARE, MAX_LOADED_TICK_S = 0.22, 0.008
+_LOADED_SETTLED_SHARE = 0.1  # The same for a settled node, which measures only its total time on a CPU.
 BUSY_WORK_SHARE, MAX_BUSY_TICK_S = 0.72, 0.015
 ADJUSTMENT_INTERVAL_S = 0.5
 # Thresholds of the time in the run queue, divided by the time on a CPU.
@@ -80,9 +81,12 @@ class TickController:
         elif wait_duration_ns < LOW_WAIT_RATIO * run_duration_ns:
             self.tick_s = max(MIN_TICK_S, self.tick_s * DECAY_FACTOR)
         growth_share = (self.tick_s - MIN_TICK_S) / (MAX_TICK_S - MIN_TICK_S)
-        self.leaf_tick_s = MIN_TICK_S + growth_share * (MAX_LEAF_TICK_S - MIN_TICK_S)
+        interval_s = ADJUSTMENT_INTERVAL_S + max(0.0, now_s - self.adjustment_time_s)
+        is_loaded = self._run_time_ns > 0 and run_duration_ns > 1e9 * _LOADED_SETTLED_SHARE * interval_s
+        min_tick_s = MAX_LOADED_TICK_S if is_loaded else MIN_TICK_S
+        self.leaf_tick_s = max(min_tick_s, MIN_TICK_S + growth_share * (MAX_LEAF_TICK_S - MIN_TICK_S))
         factor = GROWTH_FACTOR if wait_duration_ns > RELAY_WAIT_RATIO * run_duration_ns else DECAY_FACTOR
-        self.relay_tick_s = min(max(self.tick_s, self.relay_tick_s * factor), MAX_RELAY_TICK_S)
+        self.relay_tick_s = min(max(self.tick_s, min_tick_s, self.relay_tick_s * factor), MAX_RELAY_TICK_S)
         is_starved = wait_duration_ns > UNSETTLED_WAIT_RATIO * run_duration_ns
         self.unsettled_tick_s = self.relay_tick_s if is_starved else self.tick_s
         self._run_time_ns, self._wait_time_ns = run_time_ns, wait_time_ns

@@ -13,7 +13,7 @@ import numpy as np
 
 from relaytree.jit.integers import read_integer
 from relaytree.jit.kernels import compile_function, compile_kernel
-from relaytree.jit.memory import WORDS, get_array_address, view_memory
+from relaytree.jit.memory import WORDS, get_array_address, view_buffer, view_memory
 from relaytree.model.delay_histogram import DELAY_BUCKET_BOUNDS_MS, DELAY_BUCKET_COUNT
 from relaytree.model.records import RECORD_HEADER
 from relaytree.node.core.streams.steady_feeds import FRAME_FIELD_COUNT
@@ -143,7 +143,8 @@ def record_delay(schedule_address: int, delay_s: float, stream_count: int) -> No
 
 @compile_kernel(
     f"UniTuple(int64, 2)(int64, int64, int64, Buffer(uint8, 1, 'C', readonly=True), {WORDS}, int64, "
-    "float64, float64, float64, float64)"
+    "float64, float64, float64, float64)",
+    uses_heap=False,
 )
 def add_frames(
     schedule_address: int,
@@ -162,7 +163,7 @@ def add_frames(
     `DEMOTE_GROUP`: it is not added, because the ring is full, or because blocked streams should share such a large
     frame. `SERVE_OTHER_STREAMS`: it is added, and the streams that are not steady require a copy.
     """
-    schedule, data = view_memory(schedule_address, 1, SCHEDULE)[0], np.frombuffer(memory, np.uint8)
+    schedule, data = view_memory(schedule_address, 1, SCHEDULE)[0], view_buffer(memory, np.uint8)
     groups = view_memory(groups_address, group_count, GROUP)
     for index in range(start, len(records), FRAME_FIELD_COUNT):
         group_id, offset, size = records[index], records[index + 1], records[index + 2]
@@ -308,7 +309,10 @@ def _continue_round(
     return SERVE_OTHER_STREAMS if group.has_other_streams else FINISHED, 0
 
 
-@compile_kernel("Tuple((int64, int64, int64, int64, float64))(int64, int64, int64, float64, float64, float64, float64)")
+@compile_kernel(
+    "Tuple((int64, int64, int64, int64, float64))(int64, int64, int64, float64, float64, float64, float64)",
+    uses_heap=False,
+)
 def write_groups(
     schedule_address: int,
     groups_address: int,

@@ -8,7 +8,7 @@ import numpy as np
 
 from relaytree.jit.integers import read_integer
 from relaytree.jit.kernels import compile_function, compile_kernel
-from relaytree.jit.memory import WORDS, SharedRecord, define_fields, get_array_address, view_memory
+from relaytree.jit.memory import WORDS, SharedRecord, define_fields, get_array_address, view_buffer, view_memory
 from relaytree.model.records import KEYFRAME_FLAG, MAX_FRAME_SIZE_BYTES
 from relaytree.node.core.buffers.send_queue import can_stage_ranges, stage_range
 from relaytree.node.core.wire import FRAME_HEADER_SIZE, FRAME_ROUTING_HEADER, MessageKind
@@ -64,7 +64,7 @@ def _record_reads(reads: Any, first_read: int, recent_time_s: float, now_s: floa
     return len(reads) // READ_FIELD_COUNT, total_size
 
 
-record_reads = compile_kernel(f"UniTuple(int64, 2)({WORDS}, int64, float64, float64)")(_record_reads)
+record_reads = compile_kernel(f"UniTuple(int64, 2)({WORDS}, int64, float64, float64)", uses_heap=False)(_record_reads)
 
 
 @compile_kernel(f"void({WORDS}, {WORDS}, {WORDS})")
@@ -147,12 +147,13 @@ def _route_frames(
 
 
 @compile_kernel(
-    f"UniTuple(int64, 4)(Buffer(uint8, 1, 'C', readonly=True), int64, int64, {WORDS}, int64, {TABLE_ARRAYS}, {WORDS})"
+    f"UniTuple(int64, 4)(Buffer(uint8, 1, 'C', readonly=True), int64, int64, {WORDS}, int64, {TABLE_ARRAYS}, {WORDS})",
+    uses_heap=False,
 )
 def route_frames(
     data: Any, position: int, buffer_index: int, reads: Any, first_read: int, table_arrays: Any, listed_offsets: Any
 ) -> tuple[int, int, int, int]:
-    data_array = np.frombuffer(data, np.uint8)
+    data_array = view_buffer(data, np.uint8)
     return _route_frames(data_array, position, buffer_index, reads, first_read, table_arrays, listed_offsets)
 
 

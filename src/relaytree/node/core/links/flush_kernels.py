@@ -78,7 +78,7 @@ def _has_only_ranges(shaper: ShaperState, queues: Any) -> bool:
     return not (shaper.has_backlog or queues[shaper.queue_row + MESSAGE_SIZE])
 
 
-@compile_kernel(f"UniTuple(int64, 2)({WORDS}, {WORDS}, float64, {WORDS}, {WORDS})")
+@compile_kernel(f"UniTuple(int64, 2)({WORDS}, {WORDS}, float64, {WORDS}, {WORDS})", uses_heap=False)
 def start_writes(addresses: Any, queues: Any, now_s: float, writes: Any, rows: Any) -> tuple[int, int]:
     """Fill a row of `writes` for each shaper at `addresses` that has something to send.
 
@@ -100,7 +100,7 @@ def start_writes(addresses: Any, queues: Any, now_s: float, writes: Any, rows: A
     return row, count
 
 
-@compile_kernel(f"int64({WORDS}, float64, {WORDS}, {WORDS})")
+@compile_kernel(f"int64({WORDS}, float64, {WORDS}, {WORDS})", uses_heap=False)
 def finish_writes(queues: Any, now_s: float, writes: Any, rows: Any) -> int:
     """Charge and clear each steady queue whose connection has accepted all of it.
 

@@ -52,7 +52,8 @@ STALL_ADVANCE_S = STALL_TIMEOUT_S / 2  # The shared timer fires at most once in 
 
 @compile_kernel(
     "UniTuple(int64, 2)(uint8[::1], Buffer(uint8, 1, 'C', readonly=True), Buffer(int64, 1, 'C'), float64, "
-    "Buffer(int64, 1, 'C'))"
+    "Buffer(int64, 1, 'C'))",
+    uses_heap=False,
 )
 def _select_frames(row_bytes: Any, data: Buffer, offsets: Any, now_s: float, records: Any) -> tuple[int, int]:
     """Put the steady frames into `records`, and move the others to the start of `offsets`. Return both lengths."""
