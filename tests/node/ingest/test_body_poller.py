@@ -174,3 +174,17 @@ async def test_whole_chunks_bypass_the_event_loop_and_the_http_parser(certificat
             client.sendall(encode_chunk(bytes(100 * count)))
             await data_plane.poll_until(lambda count=count: len(data_plane.payloads) == count)
         run_protocol.assert_not_called()
+
+
+async def test_part_of_an_upload_has_the_time_at_which_it_reached_the_machine():
+    data_plane, body = PolledDataPlane(), encode_record(RecordKind.FRAME, b"frame")
+    head = encode_request(0).partition(b"Transfer-Encoding")[0] + b"Content-Length: %d\r\n" % len(body)
+    async with serve_fake_node(data_plane) as origin:
+        with socket.create_connection(("127.0.0.1", origin.port)) as client:
+            earliest_time_s = time.monotonic()
+            client.sendall(head + b"Content-Range: bytes 0-%d/*\r\n\r\n" % (len(body) - 1) + body)
+            latest_time_s = time.monotonic()
+            time.sleep(0.5)
+            await wait_until(lambda: data_plane.payloads)
+    assert earliest_time_s - 0.05 < data_plane.source.drained_time_s < latest_time_s + 0.3
+    assert data_plane.source.is_throttled

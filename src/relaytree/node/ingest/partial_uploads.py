@@ -5,15 +5,19 @@ GStreamer's souphttpclientsink sends a stream that way.
 
 import asyncio
 import re
+import time
 from collections.abc import Awaitable, Callable, Coroutine, Hashable
 
 from aiohttp import hdrs, web
 
 from relaytree.node.ingest.channel_input import PUBLISHER_IDLE_TIMEOUT_S
+from relaytree.node.interface import FrameSource
+from relaytree.node.timing import MAX_UNREAD_DURATION_S
 from relaytree.runtime.http import HANDLER_ERRORS, HttpError
 from relaytree.runtime.tasks import report_client_error, start_task
 
-ReadChunk = Callable[[], Awaitable[bytes]]  # Returns no bytes at the end of the body.
+# Returns the bytes, which are empty at the end of the body, and when the last one reached the machine.
+ReadChunk = Callable[[], Awaitable[tuple[bytes, float]]]
 FeedBody = Callable[[Callable[[bytes], bool]], Awaitable[bool]]  # Like `feed_request_body`.
 ServeBody = Callable[[FeedBody], Coroutine[None, None, object]]
 
@@ -29,14 +33,14 @@ def parse_range_start(request: web.Request) -> int | None:
 class _Upload:
     """Its body ends after `PUBLISHER_IDLE_TIMEOUT_S` without data."""
 
-    def __init__(self, serve_body: ServeBody) -> None:
-        self._chunks = asyncio.Queue[bytes](1)
+    def __init__(self, serve_body: ServeBody, source: FrameSource) -> None:
+        self._chunks, self._source = asyncio.Queue[tuple[bytes, float]](1), source
         self._error: Exception | None = None
         self._task = start_task(self._serve_until_error(serve_body))
 
-    async def write_chunk(self, chunk: bytes) -> None:
+    async def write_chunk(self, chunk: bytes, arrival_time_s: float) -> None:
         if self._error is None:
-            await self._chunks.put(chunk)
+            await self._chunks.put((chunk, arrival_time_s))
             await asyncio.sleep(0)  # An error in `chunk` is then usually known.
         if self._error is not None:
             raise self._error
@@ -45,9 +49,12 @@ class _Upload:
         while True:
             try:
                 async with asyncio.timeout(PUBLISHER_IDLE_TIMEOUT_S):
-                    chunk = await self._chunks.get()
+                    chunk, arrival_time_s = await self._chunks.get()
             except TimeoutError:
                 return False
+            # The sender waits for each answer, so a late one throttles it like a full receive window.
+            self._source.drained_time_s = arrival_time_s
+            self._source.is_throttled = time.monotonic() > arrival_time_s + MAX_UNREAD_DURATION_S
             if not receive_chunk(chunk):
                 return True
 
@@ -69,12 +76,14 @@ class PartialUploads:
         # Between two requests, by target and next offset. A proxy may use a new connection for each request.
         self._idle_uploads: dict[tuple[Hashable, int], tuple[_Upload, asyncio.TimerHandle]] = {}
 
-    async def append_body(self, target: Hashable, offset: int, read_chunk: ReadChunk, serve_body: ServeBody) -> None:
+    async def append_body(
+        self, target: Hashable, offset: int, read_chunk: ReadChunk, serve_body: ServeBody, source: FrameSource
+    ) -> None:
         """Continue the upload to `target` that has reached `offset`, or else start one. Raise the upload's error."""
-        upload = self._remove_upload(target, offset) or _Upload(serve_body)
-        while chunk := await read_chunk():
-            await upload.write_chunk(chunk)
-            offset += len(chunk)
+        upload = self._remove_upload(target, offset) or _Upload(serve_body, source)
+        while (item := await read_chunk())[0]:
+            await upload.write_chunk(*item)
+            offset += len(item[0])
         self._remove_upload(target, offset)
         timer = asyncio.get_running_loop().call_later(PUBLISHER_IDLE_TIMEOUT_S, self._remove_upload, target, offset)
         self._idle_uploads[target, offset] = upload, timer

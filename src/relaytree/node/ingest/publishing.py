@@ -44,7 +44,8 @@ from relaytree.runtime.request_bodies import feed_request_body
 from relaytree.runtime.tasks import start_task
 
 _TIMER_RESOLUTION_S = 0.002
-_TCP_INFO_SEND_AGE = struct.Struct("=44xI")  # tcpi_last_data_sent, which starts when the connection is established.
+# tcpi_last_data_sent and tcpi_last_data_recv, which start when the connection is established.
+_TCP_INFO_AGES = struct.Struct("=44xI4xI")
 
 # Runs beside each request, with its token and the function that aborts it.
 CheckToken = Callable[[str, Callable[[HttpError], None]], Coroutine[None, None, None]]
@@ -144,13 +145,13 @@ class PublishingService:
             raise HttpError(411, "length_required", "expected Transfer-Encoding: chunked, or a Content-Length")
         if request.content.at_eof():
             return create_json_response({"frame_count": 0, "last_sequence": None})
-        source = FrameSource(_read_earliest_request_time_s(request))
+        source = FrameSource(_read_transfer_times_s(request)[0])
         serve_body = partial(self._serve_body, request, channel, role, is_transport_stream, source)
         if (offset := parse_range_start(request)) is None:
             with self._poller.poll_connection(request.get_extra_info(LIMITS_KEY), source):
                 return await serve_body(partial(feed_request_body, request))
         target = channel, request.raw_path, request.headers.get(hdrs.AUTHORIZATION)
-        await self._partial_uploads.append_body(target, offset, request.content.readany, serve_body)
+        await self._partial_uploads.append_body(target, offset, partial(_read_timed_chunk, request), serve_body, source)
         return create_json_response({})
 
     async def _serve_body(
@@ -313,13 +314,17 @@ class PublishingService:
             self._timers[channel] = asyncio.get_running_loop().call_later(delay_s, self._update_input, channel)
 
 
-def _read_earliest_request_time_s(request: web.Request) -> float:
-    """The kernel accepts connections also while this process is paused, and knows when."""
+def _read_transfer_times_s(request: web.Request) -> tuple[float, float]:
+    """Return when the kernel last sent and last received data. It also accepts while this process is paused."""
     if (tcp_socket := request.get_extra_info("socket")) is None or tcp_socket.fileno() < 0:
-        return -math.inf
-    info = tcp_socket.getsockopt(socket.IPPROTO_TCP, socket.TCP_INFO, _TCP_INFO_SEND_AGE.size)
-    age_ms: int = _TCP_INFO_SEND_AGE.unpack(info)[0]
-    return time.monotonic() - age_ms / 1000
+        return -math.inf, math.inf
+    info, now_s = tcp_socket.getsockopt(socket.IPPROTO_TCP, socket.TCP_INFO, _TCP_INFO_AGES.size), time.monotonic()
+    send_age_ms, receive_age_ms = _TCP_INFO_AGES.unpack(info)
+    return now_s - send_age_ms / 1000, now_s - receive_age_ms / 1000
+
+
+async def _read_timed_chunk(request: web.Request) -> tuple[bytes, float]:
+    return await request.content.readany(), _read_transfer_times_s(request)[1]
 
 
 def _create_replaced_error(channel_name: str) -> HttpError:
