@@ -171,7 +171,7 @@ def main(
         inputs.reports = nodes.take_reports(now_s, state.plan.epoch)
         request, clock.step_start_s = pickle.dumps(inputs), time.perf_counter()
         with cProfile.Profile() if profile_path else nullcontext() as profile:
-            entry, delay_s, _ = state.run_step(pickle.loads(request))
+            entry, delay_s, *_ = state.run_step(pickle.loads(request))
         clock.now_s, clock.step_start_s = clock.monotonic(), None
         if profile_path and clock.now_s - now_s > (slow_step_s or 0):
             profile_statistics.add(profile)

@@ -32,6 +32,7 @@ LEASE_DTYPE = np.dtype(
 )
 VIEWER_EDGE_DTYPE = np.dtype([("channel", "<u2"), ("edge", "<u2")])
 _CHANNELS_PER_BATCH = 1000
+_MIN_FILTERED_KEY_COUNT, _HASH_MULTIPLIER = 4096, np.uint64(0x9E3779B97F4A7C15)  # 2 ** 64 over the golden ratio.
 
 
 @dataclass(frozen=True, eq=False)
@@ -106,8 +107,32 @@ def sort_distinct(values: NDArray[Any]) -> NDArray[Any]:
 
 
 def check_members(values: NDArray[Any], members: NDArray[Any]) -> NDArray[np.bool_]:
-    """Return `np.isin(values, members)` without the same hash table."""
+    """Return `np.isin(values, members)` of integers, without the same hash table.
+
+    The smaller array filters the larger one first, because sorting or searching a million keys takes 0.1 s.
+    """
+    if len(members) > max(_MIN_FILTERED_KEY_COUNT, 2 * len(values)):
+        members = members[_find_candidates(members, values)]
+    elif len(values) > _MIN_FILTERED_KEY_COUNT:
+        is_member, rows = np.zeros(len(values), np.bool_), _find_candidates(values, members)
+        is_member[rows] = find_keys(np.sort(members), values[rows])[1]
+        return is_member
     return find_keys(np.sort(members), values)[1]
+
+
+def _find_candidates(values: NDArray[Any], members: NDArray[Any]) -> NDArray[np.intp]:
+    """Return the indexes of the `values` that are `members`, and of up to about an eighth of the others."""
+    bit_count = (8 * len(members) + 1).bit_length()
+
+    def compute_hashes(keys: NDArray[Any]) -> NDArray[np.int64]:
+        hashes = keys.astype(np.uint64)
+        hashes *= _HASH_MULTIPLIER
+        hashes >>= np.uint64(64 - bit_count)
+        return hashes.view(np.int64)
+
+    has_member = np.zeros(1 << bit_count, np.bool_)
+    has_member[compute_hashes(members)] = True
+    return np.flatnonzero(has_member.take(compute_hashes(values)))
 
 
 def compute_parents(plan: Plan, channels: NDArray[Any], is_backup: bool = False) -> NDArray[np.uint16]:

@@ -159,7 +159,8 @@ class WorkerState:
             )
             entry = encode_delta(delta)
             self.plan = result.plan
-        delay_s = max(0.0, engine.get_deadline_s() - time.monotonic())
+        # The next step follows an epoch at once, and with many moves the deadline would delay the entry by a tenth.
+        delay_s = max(0.0, engine.get_deadline_s() - time.monotonic()) if entry is None else 0.0
         return StepResult(entry, delay_s, engine.find_switchover_trunks(), engine.find_delayed_paths())
 
     @staticmethod
