@@ -143,7 +143,7 @@ def receive_replayed_frame(node: NodeState, channel: Channel, frame: Buffer) -> 
 
 def _store_frame(node: NodeState, channel: Channel, sequence: int, frame: Buffer, flags: int) -> bool:
     last_sequence = channel.buffer.last_sequence
-    if sequence > last_sequence + 1 or sequence == last_sequence or sequence + 1 in channel.buffer:
+    if sequence != last_sequence + 1 and (sequence >= last_sequence or sequence + 1 in channel.buffer):
         node.mark_changed(channel)  # Only the frames that open or close a hole matter to a steady channel.
     elif not channel.is_steady:
         node.note_progress(channel)

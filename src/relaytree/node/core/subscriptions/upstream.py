@@ -50,6 +50,8 @@ from relaytree.node.core.subscriptions.parent_selection import (
 )
 from relaytree.node.core.subscriptions.revocation import check_path_delay
 from relaytree.node.core.wire import (
+    FRAME_KIND,
+    FRAME_ROUTING_HEADER,
     AdmissionNotice,
     AdmissionState,
     ChannelMessage,
@@ -59,7 +61,6 @@ from relaytree.node.core.wire import (
     IngestTimeNotice,
     Keepalive,
     LinkProtocolError,
-    MessageKind,
     PacingNotice,
     PathNotice,
     PathState,
@@ -583,11 +584,13 @@ class UpstreamManager:
             for message in standby.messages:
                 if isinstance(message, StreamMessage):
                     self.handle_message(upstream.link, message)
-                elif message[0] == MessageKind.FRAME:
-                    frames.receive_live_frame(node, upstream, message)
-                else:
+                elif message[0] != FRAME_KIND:
                     with contextlib.suppress(LinkProtocolError):  # It contradicts a fragment of the old parent.
                         frames.receive_fragment(node, upstream, message)
+                elif FRAME_ROUTING_HEADER.unpack_from(message)[5] in channel.buffer:
+                    node.counters.duplicate_frame_count += 1  # `hold_message` has recorded its watermark.
+                else:
+                    frames.receive_live_frame(node, upstream, message)
             missing_frames.update_ranges(channel, now_s)
         elif decision is moves.Decision.ABANDON:
             if upstream.is_healthy and now_s < upstream.admission_time_s:
