@@ -89,6 +89,7 @@ at that time, so a later entry can replace its mechanism or its figures. The [ma
 - [The epoch log](epoch-log.md)
 - [One schedule for epochs](epoch-schedule.md)
 - [The time from a report to its epoch](epoch-latency.md)
+- [Epochs and confirmations only where something waits](epoch-delivery.md)
 - [A leader confirms the epoch before a 401 or 404](confirmed-epochs.md)
 - [Deciding what is lost](failure-detection.md)
 - [Two frontends per node, and reports to every replica](control-connections.md)
