@@ -17,10 +17,11 @@ import asyncio
 import contextlib
 import os
 import random
+import re
 import ssl
 import statistics
 import time
-from collections import defaultdict
+from collections import Counter, defaultdict
 from collections.abc import AsyncIterator
 from functools import partial
 from pathlib import Path
@@ -105,10 +106,20 @@ class Viewer(asyncio.Protocol):
             if len(buffer) < RECORD_HEADER.size + length:
                 break
             self.sequence = sequence if kind == RecordKind.FRAME else self.sequence
+            if kind == RecordKind.END:
+                return
             del buffer[: RECORD_HEADER.size + length]
+
+    def describe_failure(self) -> str:
+        return re.sub(r"\d+", "N", self._buffer[self._buffer.rfind(b'{"') :].decode(errors="replace"))
 
     def connection_lost(self, error: Exception | None) -> None:
         self.is_closed = True
+
+
+def print_failures(viewers: list[Viewer], kind: str) -> None:
+    for message, count in Counter(viewer.describe_failure() for viewer in viewers).most_common(3):
+        print(f"{count} {kind} requests have no stream: {message}")
 
 
 def read_cpu_time_s(process: psutil.Process) -> float:
@@ -199,8 +210,7 @@ class Benchmark:
                 assert all(viewer.status == 400 for viewer in viewers)
                 viewers.clear()
                 continue
-            if failed_count := sum(viewer.is_closed or not viewer.sequence for viewer in viewers):
-                print(f"{case}: {failed_count} of {len(viewers)} requests have no stream")
+            print_failures([viewer for viewer in viewers if viewer.is_closed or not viewer.sequence], case)
             round_ms, cores = await self.measure_round([close_viewer] * len(viewers), cores)
             costs_ms["  departure"].append(round_ms)
         for name, rounds in costs_ms.items():
@@ -249,8 +259,7 @@ async def run_nodes(
     print(source, {name: process.pid for name, process in benchmark.processes.items()}, flush=True)
     await asyncio.sleep(SETTLING_DURATION_S)
     yield benchmark
-    if ended_count := sum(viewer.is_closed for viewer in viewers):
-        print(f"{ended_count} steady streams ended")
+    print_failures([viewer for viewer in viewers if viewer.is_closed], "steady")
     for name in (EDGE, RELAY):
         deployment.kill_process(name)
 
