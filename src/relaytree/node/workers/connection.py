@@ -215,8 +215,7 @@ class Connection:
     def abort(self) -> None:
         if self.descriptor >= 0:
             self._set_watched(False)
-            if self.is_blocked:
-                self._loop.remove_writer(self.descriptor)
+            self._loop.remove_writer(self.descriptor)
             self._socket.close()
             self.descriptor, self.is_blocked = -1, True
             self._listener.handle_closed(self)
