@@ -84,3 +84,15 @@ def test_wrong_notice_changes_nothing(fps):
     overlay.network.run_for(RECOVERY_BOUND_S)
     assert_live(overlay, sink)
     assert (sink.gaps, count_repairs(overlay)) == ([], [0, 0])
+
+
+@pytest.mark.parametrize("fps", [5, 30])
+def test_late_repair_gets_a_replay_that_its_links_can_send_at_once(fps):
+    overlay, sink = start_with_notice(fps)
+    overlay.network.isolate_node(SILENT_NODE, 10)
+    overlay.network.run_for(0.95)
+    overlay.network.pause_process(NEW_PARENT, 0.15)
+    set_route(overlay, ROUTE | {RELAY: (NEW_PARENT, STANDBY)})
+    overlay.network.run_for(0.35)
+    assert_live(overlay, sink)
+    assert sink.gaps == []

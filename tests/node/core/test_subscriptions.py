@@ -319,9 +319,9 @@ def test_viewer_resumes_with_frames_that_a_late_repair_gave_up():
     overlay = create_overlay({1: (0, 0), 2: (0, 0), 3: (1, 1), 4: (3, 3)})
     (sink,) = add_viewers(overlay, [(4, 0)])
     overlay.network.isolate_node(1, 9.0)
-    overlay.network.run_for(1.2)
+    overlay.network.run_for(1.48)  # Any earlier, the ample links would finish the replay.
     overlay.set_plan([{2: (0, 0), 3: (2, 2), 4: (3, 3)}], AMPLE_KBPS)
-    overlay.network.run_for(0.7)
+    overlay.network.run_for(0.42)
     resumed_sink = overlay.add_viewer(4, after_sequence=sink.gaps[0].first_sequence - 1)
     overlay.network.run_for(0.5)
     assert_uninterrupted(overlay, [resumed_sink])

@@ -482,13 +482,14 @@ class DownstreamManager:
         channel, now_s = downstream.channel, self._node.clock()
         # The timeouts are the child's, so they include the round trip. Their margin covers that of a short link.
         start_s = now_s - max(0.0, 2 * downstream.link.row.fixed_delay_ms / 1000 - CHECK_INTERVAL_S)
-        # A replay that starts too late to finish would only take rate from those that can.
+        rates_kbps = downstream.load[0], downstream.link.row.limit_kbps - downstream.link.load[0]
         is_new = downstream.phase is Phase.PENDING and not downstream.requested_ranges
         old_starts = replays.collect_resume_starts(downstream)
         downstream.requested_ranges = [
             decode_range(each, start_s)
             for each in request.ranges
-            if not (is_new and each.purpose is Purpose.LIVE and each.timeout_ms < 1000 * OVERLAP_DURATION_S)
+            if not (is_new and each.purpose is Purpose.LIVE)
+            or missing_frames.can_finish_replay(*rates_kbps, each.timeout_ms / 1000)
         ]
         if not channel.is_origin:
             for each in request.ranges:

@@ -7,11 +7,13 @@ All descendants see the hole at the same time, so their requests, and those for 
 from itertools import pairwise
 
 from relaytree.model.rate_requests import Purpose
+from relaytree.model.sizing import BURST_SIZE_BYTES, KBIT_PER_BYTE
 from relaytree.node.core.buffers.ranges import FrameRange, encode_range
 from relaytree.node.core.state import Channel, NodeState, Phase, Upstream
 from relaytree.node.core.subscriptions import admission_probes
 from relaytree.node.core.wire import MAX_RANGE_COUNT, RequestFrames
 from relaytree.node.timing import (
+    GAP_TIMEOUT_S,
     MIN_RETRY_DELAY_S,
     OVERLAP_DURATION_S,
     REPAIR_DURATION_S,
@@ -154,5 +156,16 @@ def _is_request_useful(node: NodeState, upstream: Upstream, frame_range: FrameRa
         return upstream.is_repair or previous.link.capacity.is_overloaded or is_skipped
     if upstream.phase is Phase.PENDING and upstream.is_repair:
         return True  # It tells the parent that a stream waits, which widens its search for a path.
-    # A replay that starts too late to finish would only take rate from those that can.
-    return frame_range in upstream.requested_ranges or frame_range.deadline_s - now_s >= OVERLAP_DURATION_S
+    if frame_range in upstream.requested_ranges:
+        return True
+    spare_kbps = upstream.link.row.limit_kbps - upstream.link.load_kbps
+    return can_finish_replay(upstream.rate_kbps, spare_kbps, frame_range.deadline_s - now_s)
+
+
+def can_finish_replay(rate_kbps: float, spare_kbps: float, timeout_s: float) -> bool:
+    """A replay that starts too late to finish would only take rate from those that can.
+
+    Without time for an epoch that grants more rate, the link's burst and `spare_kbps` must hold the longest outage.
+    """
+    available_kbit = BURST_SIZE_BYTES * KBIT_PER_BYTE + max(spare_kbps, 0.0) * timeout_s
+    return timeout_s >= OVERLAP_DURATION_S or rate_kbps * GAP_TIMEOUT_S <= available_kbit
