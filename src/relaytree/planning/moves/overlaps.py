@@ -68,8 +68,11 @@ class Moves:
             network.links["source"][overlaps["link"]],
         )
         is_used = self.select_used_branches(network, branches, overlaps["epoch"])
-        keys = overlaps["epoch"] << 16 | overlaps["channel"]
-        return np.asarray(is_move & ~check_members(keys, keys[is_used]))
+        # By [epoch, channel]. A move expires within a few hundred epochs, and row 0 has the overlaps without one.
+        rows = (overlaps["epoch"] + 1 - overlaps["epoch"][is_move].min()) * is_move
+        has_used_branch = np.zeros((rows.max() + 1, len(network.state.channels)), np.bool_)
+        has_used_branch[rows[is_used], overlaps["channel"][is_used]] = True
+        return np.asarray(is_move & ~has_used_branch[rows, overlaps["channel"]])
 
 
 def _compute_keys(channels: NDArray[Any], targets: NDArray[Any], sources: NDArray[Any]) -> Positions:
