@@ -549,3 +549,14 @@ def test_edges_of_a_large_site_return_once_half_of_them_answer_or_after_a_timeou
     cluster.run_for(2 * STEP_S)
     lost_counts = [len(nodes) for nodes, _ in cluster.verdicts[1:]]
     assert lost_counts[:2] == [20, 20 - first_count] and lost_counts[-1] == 20 - answering_count
+
+
+def test_one_failed_probe_does_not_make_an_edge_partitioned():
+    cluster, (parent, _, edge) = Cluster(), SITE_1
+    cluster.cut_links.add(frozenset({parent, edge}))
+    cluster.detector.set_suspicions(edge, [parent], is_blocked=True)
+    for step in range(40):
+        cluster.run_for(STEP_S)
+        if step == 17:  # The first probe has just timed out.
+            cluster.cut_links.clear()
+        assert not cluster.detector.partitioned_nodes

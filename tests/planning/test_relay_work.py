@@ -31,10 +31,35 @@ def count_direct_joins(inspector, pairs):
     )
 
 
-def test_no_relay_of_a_large_site_has_twice_the_mean_number_of_branches():
+def test_relays_of_a_large_site_have_even_loads_and_are_spread_over_its_edges():
     inspector = EngineDriver(create_site(100, 400), draw_pairs(100, 400, 0.15)).settle(0)
     counts = np.bincount([path[1] for path in inspector.paths.values()])[1:]
-    assert counts.max() < 2 * counts.sum() / 100
+    assert counts.max() < counts.sum() / 32 and np.count_nonzero(counts) == 48
+    assert all(3 <= np.count_nonzero(counts[start : start + 10]) <= 7 for start in range(0, 90, 10))
+
+
+def test_edge_that_was_lost_gets_no_new_channel_to_relay_for_two_minutes():
+    def count_new_branches(channels):
+        driver.set_viewers(product(channels, range(1, 13)), 1)
+        return sum(path[1] == 1 for (channel, _), path in driver.settle(2).paths.items() if channel in channels)
+
+    driver = EngineDriver(create_site(12, 120), product(range(40), range(1, 13)))
+    for lost_nodes in ([], [1], []):
+        driver.engine.set_lost(frozenset(lost_nodes), frozenset())
+        driver.run_for(1)
+    assert count_new_branches(range(40, 80)) == 0
+    driver.run_for(120)
+    assert count_new_branches(range(80, 120)) > 0
+
+
+def test_heal_of_a_partitioned_edge_moves_only_its_own_branches():
+    topology = create_topology([12, 12], [create_trunk(0, 1), create_trunk(1, 2)], map(create_channel, range(200)))
+    driver, paths = EngineDriver(topology, draw_pairs(24, 200, 0.4)), []
+    for partitioned_nodes in ([], [15], []):
+        driver.engine.set_partitioned_nodes(frozenset(partitioned_nodes))
+        paths.append(driver.settle(1).paths)
+    assert {edge for (channel, edge), path in paths[2].items() if path[1] != paths[1][channel, edge][1]} == {15}
+    assert paths[2] == paths[0]
 
 
 @pytest.mark.parametrize(("channel_count", "standby_count"), [(300, 1), (3000, 2)])

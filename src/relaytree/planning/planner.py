@@ -37,6 +37,7 @@ from relaytree.planning.routing.congestion import CongestionResolver
 from relaytree.planning.routing.descriptors import ChannelDescriptors, select_measured_descriptors
 from relaytree.planning.routing.join_sources import add_idle_branches, update_join_relays
 from relaytree.planning.routing.lease_trimming import trim_leases
+from relaytree.planning.routing.partition_heals import compute_healed_routes
 from relaytree.planning.routing.precedence import Precedence
 from relaytree.planning.routing.preemption import Preemption
 from relaytree.planning.routing.reconciliation import Reconciler
@@ -202,7 +203,8 @@ class Planner:
             for is_selected in (is_partitioned, ~is_partitioned)
         )
         self.router.serve_channels(damaged_channels, is_damaged=True)
-        self.router.refine_relays(healed_channels, is_rebuilding=True)
+        routes = compute_healed_routes(self.network, healed_channels, np.flatnonzero(is_changed & ~is_partitioned))
+        self.editor.apply_routes(healed_channels, routes)
         self.editor.complete_routes(self._all_channels)
 
     def _select_trunks(self, site_pairs: frozenset[tuple[int, int]]) -> NDArray[np.bool_]:
@@ -332,6 +334,7 @@ class Planner:
     def iterate_full_plan(self) -> Iterator[None]:
         """Run a full plan's routing in steps. Other stages may run between two steps."""
         self.network.remove_unused_links()
+        self.standby_plane.age_losses()
         self._prepare_full_pass()
         yield from self._iterate_lanes(is_full_plan=True)
         yield

@@ -21,7 +21,7 @@ class PlannerSettings:
     max_moved_fraction: float = 0.01
     # More relays divide the CPU time and a failure's load further, but open more links.
     # Others are used when these are full.
-    max_relays_per_site: int = 128
+    max_relays_per_site: int = 48
     # Standing headroom admits the joins that are forecast for this time without a new epoch. 0 reserves none.
     join_horizon_s: float = 20.0
     # How much longer than planned a hop may take on a busy host. A larger margin gives shallower, costlier trees.

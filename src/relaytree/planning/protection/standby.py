@@ -26,6 +26,8 @@ from relaytree.planning.tables.state import DRAINED, NO_INDEX, PREFERRED_RELAY, 
 # topology's channels have a limit, within this range of sizes. See journal/relay-cpu-spread.md.
 _MAX_GROUP_ROUTE_COUNT, _GROUP_SIZE_RANGE = 72_000, (24, 48)
 _MIN_GROUP_COUNT_WITHOUT_MAIN = 3
+# For this many full plans after its loss, an edge is a reserve relay, if its site has this many relays.
+_RECENT_LOSS_PLAN_COUNT, _MIN_SELECTIVE_RELAY_COUNT = 4, 10
 _MIN_MAIN_SHARE = 0.1  # The other standbys have the egress for a smaller share of the edges.
 # A repair's request and its first frames each cross the tree once, which limits the tree's delay.
 _MAX_TREE_DELAY_MS = 90.0
@@ -62,6 +64,7 @@ class StandbyPlane:
         self._trees = np.full((len(self._roots), site_count), NO_ARC, np.int32)
         self._standbys: list[list[int]] = [[] for _ in range(site_count)]
         self._has_new_backups = False
+        self._loss_ages = np.full(len(network.topology.nodes), _RECENT_LOSS_PLAN_COUNT)  # In full plans, by node.
         self._cost_factors, self._closing_factors = np.ones((2, len(network.trunks)))
         self._primary_shares = np.zeros((len(self._roots), len(network.trunks)))
         self._has_primary_shares = self._is_following_lanes = False
@@ -186,6 +189,7 @@ class StandbyPlane:
     def assign_roles(self, is_lost: NDArray[np.bool_], is_drained: NDArray[np.bool_]) -> None:
         """Write each node's `rank` and `local_backup`. A standby keeps its role while it is available."""
         state = self._network.state
+        self._loss_ages[is_lost] = 0
         ranks = np.where(is_lost, UNUSABLE, np.where(is_drained & state.nodes["is_edge"], DRAINED, PREFERRED_RELAY))
         egress_kbps, used_kbps = state.nodes["egress_kbps"].tolist(), state.nodes["used_kbps"].tolist()
         min_egress_kbps, drain_levels = state.channels["rate_kbps"].max(initial=0), state.nodes["drain_level"].tolist()
@@ -208,9 +212,7 @@ class StandbyPlane:
             candidates = [edge for edge in reversed(capable_edges[1:]) if edge not in standbys]
             candidates.sort(key=lambda edge: used_kbps[edge] - egress_kbps[edge])
             standbys += candidates[: count - len(standbys)]
-            ranks[[edge for edge in relays if edge not in standbys][self._settings.max_relays_per_site :]] = (
-                RESERVE_RELAY
-            )
+            ranks[self._select_reserve_relays([edge for edge in relays if edge not in standbys])] = RESERVE_RELAY
             if self._settings.protection != Protection.NONE:
                 ranks[standbys] = STANDBY
             if usable_edges:  # A site that cannot spare an edge uses its best relay.
@@ -233,6 +235,23 @@ class StandbyPlane:
                 local_backups[standbys], local_backups[standbys[0]] = standbys[0], INGRESS
         self._has_new_backups |= not np.array_equal(local_backups, state.nodes["local_backup"])
         state.nodes["rank"], state.nodes["local_backup"] = ranks, local_backups
+
+    def age_losses(self) -> None:
+        """Call this once in each full plan."""
+        self._loss_ages += 1
+
+    def _select_reserve_relays(self, relays: list[int]) -> list[int]:
+        """Return those of a site's `relays` that get channels only if the others are full.
+
+        A recently lost edge has no load, so it would get most new channels, although it may be starved again.
+        """
+        egress_kbps, is_recent = self._network.state.nodes["egress_kbps"], self._loss_ages < _RECENT_LOSS_PLAN_COUNT
+        recent_edges = [edge for edge in relays if is_recent[edge]]
+        if len(relays) < max(_MIN_SELECTIVE_RELAY_COUNT, 2 * len(recent_edges)):
+            recent_edges = []
+        # Consecutive edges often share a machine, and the golden ratio spreads any prefix evenly over them.
+        relays = sorted(set(relays) - set(recent_edges), key=lambda edge: (-egress_kbps[edge], edge * 0.618034 % 1))
+        return recent_edges + relays[self._settings.max_relays_per_site :]
 
     def _select_lost_standbys(self, site: int, edges: NDArray[Any]) -> list[int]:
         """A lost site keeps its standbys, so that its edges can join after a heal without a new epoch."""

@@ -144,11 +144,11 @@ class Router:
         is_from_drained_site = np.append(has_drained_edge[self._graph.sources], False)[trees]
         return np.asarray((is_from_drained_site & (trees != batch.trees)).any(axis=1))
 
-    def refine_relays(self, channels: NDArray[Any], **options: float) -> None:
+    def refine_relays(self, channels: NDArray[Any]) -> None:
         """Choose the relays of `channels` again in view of all other channels. The move limit does not apply."""
         for batch in self._editor.iterate_batches(self._demand.sort_by_value(channels)):
             self._graph.update_costs()
-            self._editor.apply_trees(batch.channels, batch.trees, move_cost=0.0, **options)
+            self._editor.apply_trees(batch.channels, batch.trees, move_cost=0.0)
 
     def iterate_surges(self, step_count: int) -> Iterator[None]:
         """Solve the trees that have grown branch by branch again, or the most valuable ones if there are too many.

@@ -213,6 +213,14 @@ class TreeEditor:
         self.moved_trunk_count += int(options["moved_trunk_count"][0])
         return options[0]
 
+    def apply_routes(self, channels: NDArray[Any], parents: NDArray[np.uint16]) -> None:
+        """Move `channels` to these rows of `State.parents`, except those that would lose a viewer."""
+        options, rows = self._create_options({"has_node_routes": True}), parents.astype(np.int32)
+        self._update_channels((channels.astype(np.int32), rows, rows, np.ones(len(channels), np.bool_)), options)
+        self.complete_routes(channels)
+        self.moved_count += int(options["moved_count"][0])
+        self.moved_trunk_count += int(options["moved_trunk_count"][0])
+
     def complete_routes(self, channels: NDArray[Any]) -> None:
         """Rewrite the backup routes of `channels`, and their default routes in `STALE` sites."""
         self._network.run_kernel(complete_routes, len(channels), channels.astype(np.int32), self._is_protected)
