@@ -8,6 +8,7 @@ at that time, so a later entry can replace its mechanism or its figures. The [ma
 - [Tree search](tree-search.md)
 - [Lanes](lanes.md)
 - [Relay placement](relay-placement.md)
+- [Spreading relay and standby work](relay-cpu-spread.md)
 - [Tight networks](congestion.md)
 - [A first plan on a tight backbone](tight-backbones.md)
 - [Priority in the planner](priority-in-the-planner.md)

@@ -22,13 +22,17 @@ That load has small periodic frames, so its channels follow no [lane](lanes.md).
 | --- | --- | ---: | ---: |
 | 32, first plan | 446, 1,782, 2,259 | 48,990 | 1,523 |
 | 64 | 452, 1,145, 1,447 | 65,194 | 1,376 |
-| **128** | 453, 1,041, 1,368 | 69,267 | 1,370 |
+| 128 | 453, 1,041, 1,368 | 69,267 | 1,370 |
 | 32, after the cold start | 433, 1,769, 2,016 | 58,401 | 1,360 |
-| **128** | 445, 719, 986 | 89,005 | 1,217 |
+| 128 | 445, 719, 986 | 89,005 | 1,217 |
 
 The busiest edge keeps about 160 child links, and the most incoming links rise from 82 to 126. At 5 frames a second nearly every frame has its own write, so the writes
 follow the branches. At 30 they follow the links, and their total rises; that was not measured. Real video is unaffected: its 10 lanes have gateways whose egress limits them
 to 1,950 branches. A limit on branches in the choice of a relay was not built, because a cold start chooses each relay for its first viewer, before any load is known.
+
+**128 was a wrong guess.** On 160 machines, an edge then had 115 links of 3 or 4 channels, the network's CPU time rose from 145 to 163 cores, and each starved machine had a child at every edge
+of its site. Other changes were in that run too. The setting is now 48, and those relays are spread evenly over the site's edges: after the cold start, 448, 1,247 and 1,595 branches, 68,053 links and a bill of 1,260.
+An edge that was lost has no load, and so attracted new channels. It is now a reserve relay for four full plans. That was not measured on real processes.
 
 ## Joins
 

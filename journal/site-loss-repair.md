@@ -61,10 +61,50 @@ and 12 delay checks. Earlier runs had almost no such refusals, so the [earlier l
 About 26,000 pairs were below the site. 1,795 streams ended, evenly over the machines, and 16,000 got a gap, because a replay is not started
 in the last 0.5 s of its deadline. Six machines lost over a quarter of their time to other tenants. That run had no trace, so the cause of the slowest repairs is unknown.
 
+## Where the streams waited
+
+With 150,000 pairs on many machines the p99 was 5.3 s, while most machines were idle. The steps were traced on virtual time, with curlew's 40 metros, 176 nodes (24 in Atlanta),
+120 channels of 5 frames a second and 2,671 pairs. To stand for the full size, the repair's planning step took 0.4 s, a frontend 3 ms for each update, and a node 0.4 ms for each
+message. Trunks had a fifth of their delays. About 2,060 streams were interrupted. Each column is one run, in seconds after the pause.
+
+| | 58d72207, two seeds | planned during the pings | with cheaper polls and joins | and late replays, two seeds |
+| --- | ---: | ---: | ---: | ---: |
+| notice | 0.24; 0.22 | 0.24 | | |
+| verdict | 0.57; 0.55 | 0.56 | | |
+| epoch planned | 0.98; 0.96 | 0.74 | | |
+| median new route at a node | 1.20; 1.18 | 0.88 | | |
+| median healthy path | 1.36; 1.36 | 1.06 | | 0.97; 1.00 |
+| live frames: median | 1.46; 1.47 | 1.12 | 1.02 | 1.02; 1.06 |
+| p99 | 2.05; 1.70 | 1.50 | 1.46 | 1.31; 1.37 |
+| gaps | 1,969; 2,014 | 647 | 213 | 15; 12 |
+| streams ended | 66; 1 | 0 | 0 | 0; 0 |
+
+No single step was long. They ran one after another, and their sum passed two timers. After 1.05 s no replay was started, so a stream with a healthy path waited for its gap at 1.5 s.
+After 1.2 s the notice had expired, and the local repairs began. The streams that then ended came back as joins, with the client's backoff, which is the probable cause of the 5.3 s.
+
+| change | how |
+| --- | --- |
+| The repair is planned during the pings. | It starts once two sites suspect a silent site whose pings are 0.1 s old. The epoch is proposed after the verdict. A wrong guess discards the engine, which costs as much as a new leader's start, and stops such guesses for 60 s. No second engine was needed. |
+| A late replay is requested if the link's burst and spare rate hold it. | The fixed 0.5 s is the time for an epoch that grants rate, which such a replay does not need. |
+
+A child can still adopt the epoch before its new parent. A new link waits for that epoch, but an existing one refuses, and the local repairs begin below it. With the capacity that
+unfinished moves held, that refused 32 of about 1,200 requests. Links that are open in advance would save at most the 0.03 s between the median route and the median handshake, plus their round trips.
+
+## The site's return
+
+On real processes, Atlanta's edges answered over 2.3 s, in 17 steps. The planner alone was given such steps with all pairs:
+
+| edges back in each epoch | most child branches of an edge | branches moved in other sites, with live VBR |
+| --- | ---: | ---: |
+| 3, 8, 26, 45, 61, 70, 76 | 10,908 | 47,600 |
+| 39, 61, 76 | 1,474 | 0 |
+
+The first edges became the relays of all popular channels. So the first edge of a site of 12 or more now waits up to 0.5 s until half of the site has answered.
+A slower return still concentrates the relays; full plans undo about a quarter of that in a minute. It also [left the site unprotected](bugs/slow-site-return-leaves-no-spare.md).
+
 ## What was not built
 
 - **A shorter timeout for the site's pings.** It would save 0.15 s. But one stall of 0.3 s on a machine that holds a whole site would then move a quarter of all pairs.
-- **Planning during the probes.** It would save one step, and needs a second engine to discard a wrong plan.
 - **Repairs on existing links.** A channel keeps its gateway in each site, so a new trunk almost always needs a new link.
 - **No notices to the leaves.** Then a child whose parent changes would start a move, which waits for the old path.
 - **A gap instead of the replay.** Replayed frames count as late, about three for each repaired pair. With a quarter of all pairs that exceeds 0.1% of a 100 s run, but viewers lose nothing.

@@ -29,4 +29,4 @@ def compute_healed_routes(network: Network, channels: NDArray[Any], healed_edges
         is_moved = is_relay.any(axis=1) & is_ingress[:, edges == edge].any(axis=1)
         parents[is_moved, edge] = np.where(is_on_lane, lane_parents, relays)[is_moved]
         can_relay[edge] = state.nodes["rank"][edge] < DRAINED
-    return parents
+    return np.asarray(parents)
