@@ -1,12 +1,15 @@
 """The work of lightly loaded nodes, and their deadlines, on the virtual clock."""
 
 import math
+import random
 from collections import Counter
+from types import SimpleNamespace
 
 import msgspec
 import pytest
 
 from relaytree.model.node_plan import LINK_FORMAT, NodeUpdate
+from relaytree.node.core.state import NodeState
 from relaytree.node.io import tick
 from relaytree.node.timing import AVOIDANCE_DURATION_S, CHILD_TIMEOUT_S, MAX_LAG_S, SPARSE_PING_DELAY_S
 from tests.support.forwarding.checks import DELAY_BOUND_S
@@ -175,16 +178,39 @@ def test_sparse_nodes_batch_for_longer_only_on_a_busy_host(wait_ratio, expected_
     assert (controller.leaf_tick_s, controller.relay_tick_s) == pytest.approx(expected_ticks_s)
 
 
-@pytest.mark.parametrize(("cpu_share", "expected_tick_s"), [(0.05, tick.MIN_TICK_S), (0.15, tick.MAX_LOADED_TICK_S)])
-def test_loaded_sparse_node_has_the_tick_of_a_loaded_dense_one(cpu_share, expected_tick_s):
-    controller = tick.TickController()
-    for time_s in range(1000, 1010):
-        controller.adjust_tick(time_s, int(1e9 * cpu_share * time_s), 0)
-    assert (controller.leaf_tick_s, controller.relay_tick_s, controller.tick_s) == (
-        expected_tick_s,
-        expected_tick_s,
-        tick.MIN_TICK_S,
-    )
+@pytest.mark.parametrize(
+    ("fps_values", "delay_ms", "is_origin", "expected"),
+    [
+        ([5] * 80, 240, False, True),
+        ([5] * 79, 0, False, False),
+        ([5] * 80, 241, False, False),
+        ([5] * 80 + [30], 0, False, False),
+        ([5] * 80, 0, True, False),
+    ],
+)
+def test_many_sparse_channels_with_slack_have_a_long_tick_on_any_host(fps_values, delay_ms, is_origin, expected):
+    node = NodeState("edge", lambda: 0.0, None, random.Random(0))
+    definitions = tuple(msgspec.structs.replace(DEFAULT_CHANNEL, fps=fps) for fps in fps_values)
+    node.plan.directory = msgspec.structs.replace(node.plan.directory, channels=definitions)
+    node.channels = {index: SimpleNamespace(is_origin=is_origin, delay_ms=0) for index in range(len(definitions))}
+    node.channels[40].delay_ms = delay_ms
+    ticks = tick.compute_min_ticks(0.0, tick.can_use_sparse_tick(node))
+    assert ticks == (tick.MIN_TICK_S,) * 2 + (tick.SPARSE_TICK_S if expected else tick.MIN_TICK_S,) * 2
+
+
+@pytest.mark.parametrize(("fps", "expected_counts"), [(5, range(30, 51)), (30, range(190, 300))])
+def test_sign_of_a_queue_elsewhere_causes_few_samples_of_a_sparse_link(fps, expected_counts, monkeypatch):
+    overlay, _ = start_overlay(3, fps)
+    monkeypatch.setattr(overlay.network.generator, "random", lambda: 0.5)
+    node, samples = overlay.get_process(LEAF).core.state, []
+    capacity = node.incoming_links[RELAY].capacity
+    record_sample = capacity.record_sample
+    monkeypatch.setattr(capacity, "record_sample", lambda *values: samples.append(record_sample(*values)))
+    for _ in range(10):
+        node.overload.record_queue_sign(node.clock())
+        node.checks.request_check(node.clock())
+        overlay.network.run_for(1.0)
+    assert len(samples) in expected_counts
 
 
 def test_deferred_confirmation_is_sent_when_the_planner_waits_for_it():

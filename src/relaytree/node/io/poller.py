@@ -3,7 +3,8 @@
 The link sockets are in their own epoll instance. While events are rare the event loop watches that instance, and each
 event is handled at once. When they average more than one per tick, a timer polls it instead, so that one system call
 per link moves many frames. No poll blocks the event loop, so requests do not wait for a tick. An origin reads its
-publishers at the start of each poll. See journal/ingest-cpu.md.
+publishers at the start of each poll; see journal/ingest-cpu.md. A *steady* poll finds only steady frames, and skips the
+core's other steps; see journal/steady-polls.md.
 """
 
 import asyncio
@@ -32,6 +33,7 @@ from relaytree.node.io.tick import (
     MAX_TICK_S,
     MIN_TICK_S,
     TickController,
+    can_use_sparse_tick,
     compute_min_ticks,
     read_scheduler_times,
 )
@@ -69,6 +71,7 @@ class Poller:
         self._interim_flush_time_s = math.inf  # Finite once a published frame has found the next poll overdue.
         self._request_time_s = 0.0  # The same for `schedule_poll`, which waits for no sparse node's tick.
         self._ticks, self._min_ticks = TickController(), compute_min_ticks(0.0)
+        self._has_sparse_tick = False
         self._forwarding_end_s = 0.0  # The previous poll's start, plus the duration of its reads and writes.
         self._cpu_time_s: float | None = None  # At the end of the previous `_finish_poll`, unless the core was settled.
         # Until then, a poll that finds only steady frames skips the core, and repeats the previous ticks.
@@ -130,7 +133,8 @@ class Poller:
             required_s = time.thread_time() - self.deferrable_cpu_time_s - node.subscription_cpu_time_s
             times = CpuTimes(required_s, wait_time_ns / 1e9, slice_count, *read_host_load())
             self._core.record_cpu_times(times, now_s)
-            self._min_ticks = compute_min_ticks(node.overload.cpu.crowding_delay_s)
+            self._has_sparse_tick = can_use_sparse_tick(node)
+            self._min_ticks = compute_min_ticks(node.overload.cpu.crowding_delay_s, self._has_sparse_tick)
             node.leaf_tick_s = max(self._ticks.leaf_tick_s, self._min_ticks.leaf_s)
             self.arena.release_idle_blocks(now_s)
 
@@ -186,7 +190,8 @@ class Poller:
             tick_s, burst_s, self._cpu_time_s = self._ticks.tick_s, POLL_BURST_COUNT * MIN_TICK_S, None
             relay_tick_s = max(self._ticks.relay_tick_s, self._min_ticks.relay_s)
             max_tick_s = relay_tick_s if core.state.active_outgoing_links else core.state.leaf_tick_s
-        elif core.state.is_batching:  # A short tick for each join would take the CPU time that all of them wait for.
+        elif core.state.is_batching or (self._has_sparse_tick and not core.is_awaiting_tokens()):
+            # A short tick for each join would take the CPU time that all of them wait for.
             is_urgent = self._ticks.unsettled_tick_s <= MAX_TICK_S and core.state.has_pending_repair()
             tick_s = MIN_TICK_S if is_urgent else max(self._ticks.unsettled_tick_s, self._min_ticks.relay_s)
             max_tick_s = tick_s

@@ -6,6 +6,8 @@ longer tick therefore costs less delay than the run queue that it avoids. See jo
 
 from typing import NamedTuple
 
+from relaytree.node.core.state import NodeState
+
 MIN_TICK_S = 0.005
 MAX_TICK_S = 0.025
 # A node with only settled, sparse links has longer limits. A leaf delays a frame only once, so it gets its own whenever
@@ -17,11 +19,13 @@ UNSETTLED_WAIT_RATIO = 12.0
 # On a crowded host, each kind of tick is at least a share of `CpuPressure.crowding_delay_s`, up to a duration. Fewer
 # polls are what ends a saturation, and a run queue of that length delays frames by more. See journal/cpu-admission.md.
 _CROWDED_TICKS = (0.12, MAX_TICK_S), (0.15, 0.035), (0.3, 0.06), (0.6, 0.12)  # In the order of `MinTicks`.
+# A node with only sparse channels has at least this tick on any host, if they have so many frames together that it
+# would otherwise wake up in nearly every short one, and each path leaves this much of its bound.
+SPARSE_TICK_S, _MIN_SPARSE_FPS, _MIN_SPARSE_SLACK_MS = 0.02, 2 / MIN_TICK_S, 160.0
 EXTENDED_TICK_S = 0.006  # Unless a request or a frame waits.
 # Work above a share of a tick extends the next, up to a duration, so that each system call moves more frames. The
 # planner's scheduling delay grows with a node's load too. See journal/tick-batching.md.
 LOADED_WORK_SHARE, MAX_LOADED_TICK_S = 0.22, 0.008
-_LOADED_SETTLED_SHARE = 0.1  # The same for a settled node, which measures only its total time on a CPU.
 BUSY_WORK_SHARE, MAX_BUSY_TICK_S = 0.72, 0.015
 ADJUSTMENT_INTERVAL_S = 0.5
 # Thresholds of the time in the run queue, divided by the time on a CPU.
@@ -46,8 +50,22 @@ class MinTicks(NamedTuple):
     leaf_s: float
 
 
-def compute_min_ticks(crowding_delay_s: float) -> MinTicks:
-    return MinTicks(*(min(max(share * crowding_delay_s, MIN_TICK_S), max_s) for share, max_s in _CROWDED_TICKS))
+def compute_min_ticks(crowding_delay_s: float, has_sparse_tick: bool = False) -> MinTicks:
+    ticks = MinTicks(*(min(max(share * crowding_delay_s, MIN_TICK_S), max_s) for share, max_s in _CROWDED_TICKS))
+    min_tick_s = SPARSE_TICK_S if has_sparse_tick else MIN_TICK_S
+    return ticks._replace(relay_s=max(ticks.relay_s, min_tick_s), leaf_s=max(ticks.leaf_s, min_tick_s))
+
+
+def can_use_sparse_tick(node: NodeState) -> bool:
+    """An origin cannot, because it knows none of its channels' paths."""
+    if not node.has_only_sparse_channels():
+        return False
+    definitions, total_fps = node.plan.directory.channels, 0.0
+    for index, channel in node.channels.items():
+        if channel.is_origin or channel.delay_ms > definitions[index].delay_bound_ms - _MIN_SPARSE_SLACK_MS:
+            return False
+        total_fps += definitions[index].fps
+    return total_fps >= _MIN_SPARSE_FPS
 
 
 def read_scheduler_times(pid: int | str = "self") -> SchedulerTimes:
@@ -81,12 +99,9 @@ class TickController:
         elif wait_duration_ns < LOW_WAIT_RATIO * run_duration_ns:
             self.tick_s = max(MIN_TICK_S, self.tick_s * DECAY_FACTOR)
         growth_share = (self.tick_s - MIN_TICK_S) / (MAX_TICK_S - MIN_TICK_S)
-        interval_s = ADJUSTMENT_INTERVAL_S + max(0.0, now_s - self.adjustment_time_s)
-        is_loaded = self._run_time_ns > 0 and run_duration_ns > 1e9 * _LOADED_SETTLED_SHARE * interval_s
-        min_tick_s = MAX_LOADED_TICK_S if is_loaded else MIN_TICK_S
-        self.leaf_tick_s = max(min_tick_s, MIN_TICK_S + growth_share * (MAX_LEAF_TICK_S - MIN_TICK_S))
+        self.leaf_tick_s = MIN_TICK_S + growth_share * (MAX_LEAF_TICK_S - MIN_TICK_S)
         factor = GROWTH_FACTOR if wait_duration_ns > RELAY_WAIT_RATIO * run_duration_ns else DECAY_FACTOR
-        self.relay_tick_s = min(max(self.tick_s, min_tick_s, self.relay_tick_s * factor), MAX_RELAY_TICK_S)
+        self.relay_tick_s = min(max(self.tick_s, self.relay_tick_s * factor), MAX_RELAY_TICK_S)
         is_starved = wait_duration_ns > UNSETTLED_WAIT_RATIO * run_duration_ns
         self.unsettled_tick_s = self.relay_tick_s if is_starved else self.tick_s
         self._run_time_ns, self._wait_time_ns = run_time_ns, wait_time_ns

@@ -42,6 +42,11 @@ class LagMeter:
         """Whether the path's jitter alone separates the parts of a message, as a bottleneck does."""
         return self._ping_jitter.jitter_s > _MAX_READ_JITTER_S
 
+    @property
+    def has_heartbeat_lag(self) -> bool:
+        """Whether the latest heartbeat's lag can count without a split message."""
+        return self._heartbeat_lag_s > MAX_ADMISSION_LAG_S
+
     def is_heartbeat_late(self, host_delay_s: float) -> bool:
         return self._heartbeat_lag_s > MAX_LAG_S + host_delay_s
 

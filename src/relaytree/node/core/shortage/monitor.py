@@ -11,7 +11,7 @@ from relaytree.node.core.shortage.ranking import is_replaced
 from relaytree.node.core.state import IncomingLink, NodeState
 from relaytree.node.core.subscriptions.trunk_shortages import TrunkShortageDetector
 from relaytree.node.core.wire import LagReport
-from relaytree.node.timing import MIN_QUEUE_DURATION_S, RECOVERY_BOUND_S
+from relaytree.node.timing import KEEPALIVE_INTERVAL_S, MIN_QUEUE_DURATION_S, RECOVERY_BOUND_S
 
 _get_reported_state = attrgetter("is_short", "has_collapsed", "has_recovered")
 
@@ -21,6 +21,8 @@ class QueueMonitor:
         self._node, self._trunks = node, trunks
         self._is_sampling = False
         self._excesses_kbps: dict[IncomingLink, float] = {}  # Those with lasting evidence at the latest sample.
+        # Of the sparse links whose latest sample showed nothing: when the next one is due.
+        self._sample_times_s: dict[IncomingLink, float] = {}
         self.queued_links: list[IncomingLink] = []
         self.is_ingress_full = False  # The present queue is that of the node's interface.
 
@@ -89,6 +91,7 @@ class QueueMonitor:
 
     def _stop_sampling(self) -> None:
         self._is_sampling = False
+        self._sample_times_s.clear()
         self._node.overload.ingress.clear_samples()
         for link in self._node.incoming_links.values():
             link.capacity.clear_samples()
@@ -97,11 +100,19 @@ class QueueMonitor:
         node, total_kbps, max_lag_s = self._node, 0.0, 0.0
         self._excesses_kbps.clear()
         self.queued_links.clear()
+        previous_times_s, self._sample_times_s = {} if node.probing_channels else self._sample_times_s, {}
         for link in node.incoming_links.values():
             capacity = link.capacity
             if not (link.upstreams or capacity.lag_s or capacity.load_kbps):
                 continue
-            self._sample_link(link, now_s)
+            is_quiet = link.extra_silence_s and not (link.is_inside_message or link.lag.has_heartbeat_lag)
+            if is_quiet and now_s < previous_times_s.get(link, now_s) and link.load_kbps == capacity.load_kbps:
+                self._sample_times_s[link] = previous_times_s[link]
+            else:
+                self._sample_link(link, now_s)
+                is_measured = capacity.is_valid(now_s) or capacity.measured.get_kbps(now_s) < math.inf
+                if is_quiet and not (capacity.lag_s or is_measured):
+                    self._sample_times_s[link] = now_s + KEEPALIVE_INTERVAL_S
             total_kbps += capacity.load_kbps
             if capacity.load_kbps:  # The queue of a link that the node has left must not keep joins from the others.
                 max_lag_s = max(max_lag_s, capacity.lag_s)
