@@ -103,21 +103,24 @@ class HlsCache:
         self._is_slice_scheduled = False
         self._idle_check_time_s = 0.0
 
-    def receive_input(self, connection: Connection, data: bytes) -> None:
-        """`data` has one of `REQUEST_PREFIXES`, or `connection` is in `clients`."""
+    def receive_input(self, connection: Connection, data: bytes, read_time_s: float) -> None:
+        """`data` has one of `REQUEST_PREFIXES`, or `connection` is in `clients`. Its read began at `read_time_s`.
+
+        A session's requests take a third of its CPU time, so they count toward the worker's load.
+        """
         if (client := self.clients.get(connection.id)) is None:
             client = self.clients[connection.id] = _Client(connection, time.monotonic())
         client.input += data
         if client.has_request or not self._parse_request(client):
             return
+        now_s, sent_bytes = time.monotonic(), 0
+        start_time_s = read_time_s if client.is_detached else now_s
         if self._ready_clients:
             self._ready_clients.append(client)
-            return
-        start_time_s = time.monotonic()
-        sent_bytes = self._advance_request(client, start_time_s)
-        self._record_work(time.monotonic() - start_time_s, sent_bytes)
-        if self._ready_clients:
+        else:
+            sent_bytes = self._advance_request(client, now_s)
             self._schedule_slice()
+        self._record_work(time.monotonic() - start_time_s, sent_bytes)
 
     def apply_command(self, command: HlsCommand) -> None:
         if command.pid != self._pid:

@@ -201,14 +201,14 @@ class Worker:
         self._add_event(self._scheduler.create_report(number, live_share, len(samples), congested_count))
 
     def _read_connection(self, connection: Connection) -> None:
-        start_time_s = 0.0 if self._record_read is None else time.thread_time()
+        read_time_s, start_time_s = time.monotonic(), 0.0 if self._record_read is None else time.thread_time()
         data = connection.read_data()
         if self._record_read is not None:
             self._record_read(time.thread_time() - start_time_s)
         if not data:
             return
         if connection.id in self._hls.clients or (data.startswith(REQUEST_PREFIXES) and connection.format is None):
-            self._hls.receive_input(connection, data)
+            self._hls.receive_input(connection, data, read_time_s)
         else:
             self._pass_on_input(connection, data)
 

@@ -300,10 +300,25 @@ async def test_requests_that_miss_the_cache_are_charged_before_their_answer():
     cache = HlsCache(memoryview(b""), events.append, None, lambda *_: None)
     for number in range(500):
         request = f"GET /v1/hls/token/channel-1/media.m3u8?number={number} HTTP/1.1\r\n\r\n"
-        cache.receive_input(SimpleNamespace(id=number), request.encode())
+        cache.receive_input(SimpleNamespace(id=number), request.encode(), time.monotonic())
     cache.apply_command(hls_messages.Lease(os.getpid(), events.pop().key, 60, hls_messages.NO_POSITION))
     await wait_until(lambda: events and isinstance(events[-1], hls_messages.RequestLease))
     assert sum(isinstance(event, hls_messages.Fetch) for event in events) <= 201
+
+
+async def test_read_counts_toward_the_load_once_its_connection_has_a_session():
+    events, durations_s = [], []
+    cache = HlsCache(memoryview(b""), events.append, None, lambda duration_s, _: durations_s.append(duration_s))
+    connection = SimpleNamespace(id=1, send_segments=lambda _: None, resume_reading=lambda: None)
+    request = b"GET /v1/hls/token/channel-1/1.ts HTTP/1.1\r\n\r\n"
+    cache.receive_input(connection, request, time.monotonic() - 100)
+    cache.apply_command(hls_messages.Lease(os.getpid(), events.pop().key, 60, hls_messages.NO_POSITION))
+    await wait_until(lambda: events)
+    cache.apply_command(hls_messages.Resource(os.getpid(), events[-1].key, b"head", []))
+    await wait_until(lambda: not cache.clients[1].has_request)
+    assert sum(durations_s) < 100
+    cache.receive_input(connection, request, time.monotonic() - 100)
+    assert 100 <= sum(durations_s) < 200
 
 
 @pytest.mark.parametrize("is_shared_key", [False, True])
