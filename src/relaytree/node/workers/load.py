@@ -35,6 +35,7 @@ class WorkerLoad:
         self.admitted_load = 0.0
         self.admitted_count = 0
         self.streaming_load = 0.0
+        self.waiting_session_count = 0  # They are in `streaming_load`, but fetch nothing before their first playlist.
         self.max_busy_share = MAX_BUSY_SHARE
         self.busy_share = self.batching_s = self.lag_s = 0.0
         self._smoothed_load = 0.0
@@ -45,7 +46,8 @@ class WorkerLoad:
     def record_report(self, report: Report) -> None:
         is_catching_up = report.min_lag_s < self.lag_s - MAX_ADMISSION_LAG_S
         self.busy_share, self.batching_s, self.lag_s = report.busy_share, report.batching_s, report.min_lag_s
-        self._smoothed_load += LOAD_SMOOTHING_WEIGHT * (report.live_share * self.streaming_load - self._smoothed_load)
+        live_share = report.live_share * max(1 - self.waiting_session_count / max(self.admitted_count, 1), 0)
+        self._smoothed_load += LOAD_SMOOTHING_WEIGHT * (live_share * self.streaming_load - self._smoothed_load)
         self._is_lagging = report.min_lag_s > MAX_ADMISSION_LAG_S
         self._has_waiting_starts = report.start_lag_s > MAX_LAG_S
         self._has_backlog = bool(report.congested_count or report.late_channels) or report.live_share < 1

@@ -18,6 +18,8 @@ from yarl import URL
 from relaytree.node.output.hls import budgets, channel_list, part_subscriptions, streams
 from relaytree.node.workers import hls_cache, hls_messages, pool
 from relaytree.node.workers.hls_cache import HlsCache
+from relaytree.node.workers.load import WorkerLoad
+from relaytree.node.workers.messages import Report
 from relaytree.runtime.config import hash_token
 from relaytree.runtime.https_certificate import ServerCertificate
 from relaytree.runtime.tls import create_http_client_context
@@ -67,6 +69,9 @@ async def serve_edge(payloads, worker_count=0, certificate=None, client_context=
         while True:
             yield await queue.get()
 
+    def count_waiting_sessions() -> int:
+        return sum(worker.load.waiting_session_count for worker in node.pool.list_workers())
+
     queue = asyncio.Queue()
     async with (
         serve_fake_node(FakeDataPlane("edge-1"), worker_count, certificate) as node,
@@ -82,8 +87,10 @@ async def serve_edge(payloads, worker_count=0, certificate=None, client_context=
             index_url = f"{node.url}/v1/channels/channel-1/index.m3u8?token=view-token"
             opening = asyncio.create_task(open_session(http, index_url))
             await wait_until(lambda: node.data_plane.history_requests, 30)
+            await wait_until(lambda: count_waiting_sessions() == 1)
             edge.publish_frames(31 * PART_FRAME_COUNT + 3)
             (edge.url,) = await opening
+            assert not count_waiting_sessions()
 
             async def has_all_parts() -> bool:
                 return (await edge.fetch_hint()).endswith(".1.ts")
@@ -319,6 +326,14 @@ async def test_read_counts_toward_the_load_once_its_connection_has_a_session():
     assert sum(durations_s) < 100
     cache.receive_input(connection, request, time.monotonic() - 100)
     assert 100 <= sum(durations_s) < 200
+
+
+def test_sessions_that_wait_for_their_first_playlist_do_not_lower_the_estimated_cost():
+    load = WorkerLoad()
+    load.admitted_load = load.streaming_load = load.admitted_count = load.waiting_session_count = 700
+    for number in range(50):
+        load.record_report(Report(number, 0.0, 0.0, 0.0, 0.0, 0.0, 1.0, 0, 0, 0, [], 0.0))
+    assert not load.is_below_target(700)
 
 
 @pytest.mark.parametrize("is_shared_key", [False, True])

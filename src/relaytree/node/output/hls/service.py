@@ -120,8 +120,12 @@ class HlsService:
             request.is_persistent = channel_request.is_persistent
             if location is not None:
                 return location
-            stream = self._streams[channel]
-            await stream.wait_until_startable(uses_parts=_is_script(request))
+            stream, worker_load = self._streams[channel], protocol.transport.worker.load
+            worker_load.waiting_session_count += 1
+            try:
+                await stream.wait_until_startable(uses_parts=_is_script(request))
+            finally:
+                worker_load.waiting_session_count -= 1
             if self._server.is_revoked(claims.credential_id):
                 raise HttpError(401, "unauthorized", "the token has been revoked")
             body = self._render_playlist(request, claims, channel, stream)
