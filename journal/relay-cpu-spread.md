@@ -69,3 +69,8 @@ With 128 relays, the failure of a further standby after a planner outage of 20 s
 from the main standby, where those channels are. The slack of the wider links had hidden that. A deputy is now in its own group and is fed by the main standby, which
 has no group of its own beside three others. That costs 0.4%. Five of six seeds have no unrepaired pair, and one has 1, after the failure of a main standby.
 The three seeds that were run with 32 relays had none.
+
+## The bill
+
+`benchmarks.video_bills` for 70 s, once each: with all of these changes, curlew's bill over its bound went from 1.581 to 1.582 with live VBR, and from 1.332 to 1.339 with periodic frames.
+The bills in the table of standbys, and the seeds of the deputies, precede the return to 48 relays.

@@ -79,6 +79,8 @@ message. Trunks had a fifth of their delays. About 2,060 streams were interrupte
 | gaps | 1,969; 2,014 | 647 | 213 | 15; 12 |
 | streams ended | 66; 1 | 0 | 0 | 0; 0 |
 
+A third seed, with all later changes, gave a median of 1.05 s, a p99 of 1.35 s and 23 gaps, against 1.47 s, 1.72 s and 1,961 at 58d72207.
+
 No single step was long. They ran one after another, and their sum passed two timers. After 1.05 s no replay was started, so a stream with a healthy path waited for its gap at 1.5 s.
 After 1.2 s the notice had expired, and the local repairs began. The streams that then ended came back as joins, with the client's backoff, which is the probable cause of the 5.3 s.
 
