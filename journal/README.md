@@ -78,6 +78,7 @@ at that time, so a later entry can replace its mechanism or its figures. The [ma
 - [When a node wakes up](tick-batching.md)
 - [What a lightly loaded node costs](idle-nodes.md)
 - [The whole network on one host](whole-network-cpu.md)
+- [The steady CPU time of an edge](steady-polls.md)
 - [Repairs after the loss of a large site](site-loss-repair.md)
 - [The CPU time of ingest](ingest-cpu.md)
 - [The viewers' hot path](viewer-hot-path.md)
