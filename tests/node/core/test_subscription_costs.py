@@ -8,14 +8,12 @@ from benchmarks.subscription_costs import FIRST_LEAF, RELAY, SPARE_RELAY, STANDB
 from relaytree.model.node_plan import NO_NODE
 from relaytree.node.core.forwarding_core import ForwardingCore
 from relaytree.node.core.subscriptions.downstream import DownstreamManager
+from relaytree.node.core.subscriptions.parent_selection import MAX_SEARCHED_PARENT_COUNT
 from relaytree.node.core.subscriptions.upstream import UpstreamManager
 from relaytree.node.core.wire import PathNotice, PathState
 from tests.node.core.test_subscriptions import (
     AMPLE_KBPS,
-    ONE_CHANNEL_KBPS,
     add_viewers,
-    assert_uninterrupted,
-    create_channels,
     create_overlay,
 )
 
@@ -102,11 +100,12 @@ def test_measured_delay_updates_only_the_channels_with_children(counts, node, pa
     assert network.nodes[FIRST_LEAF].core.state.channels[0].excess_delay_ms == 50.0
 
 
-def test_join_does_not_ask_a_primary_parent_whose_link_is_visibly_full(counts):
-    limits_kbps = {(0, 1): AMPLE_KBPS, (0, 2): AMPLE_KBPS, (1, 3): ONE_CHANNEL_KBPS, (2, 3): AMPLE_KBPS}
-    overlay = create_overlay({1: (0, 0), 2: (0, 0), 3: (1, 2)}, limits_kbps, create_channels(2))
-    sinks = add_viewers(overlay, [(3, 0)])
-    counts.clear()
-    sinks += add_viewers(overlay, [(3, 1)])
-    assert_uninterrupted(overlay, sinks)
-    assert (overlay.get_parents(3, 1), counts[1, "Subscribe"], counts[2, "Subscribe"]) == ([2], 0, 1)
+def test_repair_asks_a_bounded_number_of_relays(counts):
+    """No relay has a reservation from the origin, so each refuses. No epoch follows the failure."""
+    edge, relays = 31, range(2, 31)
+    limits_kbps = dict.fromkeys([(0, 1), *((source, edge) for source in range(1, edge))], AMPLE_KBPS)
+    overlay = create_overlay(dict.fromkeys(range(1, edge), (0, 0)) | {edge: (1, 2)}, limits_kbps)
+    add_viewers(overlay, [(edge, 0)])
+    overlay.network.kill_process(1)
+    overlay.network.run_for(2.0)
+    assert sum(counts[relay, "Subscribe"] > 0 for relay in relays) == 1 + MAX_SEARCHED_PARENT_COUNT

@@ -2,16 +2,20 @@
 
 import math
 from collections.abc import Container, Iterator
+from itertools import islice
 from typing import NamedTuple
 
-from relaytree.model.admission import MIN_DEPUTY_SPARE_SHARE, add_load, can_admit_load, is_within_join_limit
+from relaytree.model.admission import MIN_DEPUTY_SPARE_SHARE, add_load, can_admit_load
 from relaytree.model.node_plan import NO_NODE, Link
 from relaytree.model.rate_requests import Purpose
 from relaytree.model.sizing import compute_channel_load
 from relaytree.node.core.state import Channel, IncomingLink, NodeState, Phase
 from relaytree.node.core.subscriptions.revocation import check_planned_capacity
 from relaytree.node.core.wire import PathState, RequestKind
-from relaytree.node.timing import JOIN_REPORT_DELAY_S, PATH_SEARCH_DURATION_S, SUSPICION_TIMEOUT_S
+from relaytree.node.timing import PATH_SEARCH_DURATION_S, SUSPICION_TIMEOUT_S
+
+# A relay that lacks the channel repairs it in turn, so asking all of a site's relays would multiply a failure's work.
+MAX_LOCAL_FALLBACK_COUNT, MAX_SEARCHED_PARENT_COUNT = 4, 4
 
 
 class Demand(NamedTuple):
@@ -71,22 +75,30 @@ def select_parent(
     node: NodeState, channel: Channel, demand: Demand, excluded_parents: Container[int] = ()
 ) -> IncomingLink | None:
     """Return the link of the next parent to ask, for a channel with no healthy upstream."""
+    return next(iterate_parent_links(node, channel, demand, excluded_parents), None)
+
+
+def iterate_parent_links(
+    node: NodeState, channel: Channel, demand: Demand, excluded_parents: Container[int] = ()
+) -> Iterator[IncomingLink]:
+    """Yield the result of `select_parent`, and then the later choices."""
     if check_planned_capacity(node, channel) is not None:
-        return None
-    avoided_link, now_s = None, node.clock()
+        return
+    avoided_links, now_s = [], node.clock()
     for parent in _iterate_parents(node, channel, demand):
         if parent in excluded_parents:
             continue
         is_independent = not _depends_on_node(channel, parent) or _can_supply_repair(channel, parent, demand)
         if is_independent and (link := get_usable_link(node, channel, parent)) is not None:
-            if not (link.is_avoided(now_s) or (link.capacity.is_lagging and is_new_load(channel))):
-                return link
-            avoided_link = avoided_link or link
-    if avoided_link is None or demand.requires_backup:
-        return avoided_link
-    # A child's alternative may have no room for joins, and only a trial shows that the link's capacity has returned.
-    is_trial = demand.kind is RequestKind.JOIN and avoided_link.capacity.is_valid(now_s)
-    return avoided_link if is_trial and not avoided_link.is_source_slow else None
+            if link.is_avoided(now_s) or (link.capacity.is_lagging and is_new_load(channel)):
+                avoided_links.append(link)
+            else:
+                yield link
+    for link in avoided_links:
+        # A child's alternative may have no room for joins, and only a trial shows that the link's capacity is back.
+        is_trial = demand.kind is RequestKind.JOIN and link.capacity.is_valid(now_s) and not link.is_source_slow
+        if demand.requires_backup or is_trial:
+            yield link
 
 
 def _iterate_parents(node: NodeState, channel: Channel, demand: Demand) -> Iterator[int]:
@@ -97,39 +109,31 @@ def _iterate_parents(node: NodeState, channel: Channel, demand: Demand) -> Itera
     elif demand.kind is RequestKind.REPAIR and _has_failed_primary_path(channel):
         # The failure may be anywhere on the primary path, and only the backup plane has spare capacity for it.
         parents = [backup, primary]
-    elif demand.kind is RequestKind.JOIN and _has_only_backup_headroom(node, channel):
-        parents = [backup, primary]
     else:
         parents = [primary, backup]
     if demand.requires_backup and demand.kind is RequestKind.REPAIR:
         if _is_primary_path_reversed(node, channel):
-            parents += find_fallback_parents(node, channel)
+            parents += _limit_local_sources(node, find_fallback_parents(node, channel))
             yield from sorted(parents, key=lambda parent: parent == primary or parent in node.plan.site_edges)
         else:
             yield from parents
-            yield from find_fallback_parents(node, channel)
-        if is_epoch_overdue(node, channel) and not channel.is_path_slow(node.clock()):
-            yield from _find_parents_with_capacity(node, channel)
+            fallback_parents = _limit_local_sources(node, find_fallback_parents(node, channel))
+            yield from fallback_parents
+            parents += fallback_parents
+        is_search_useful = not (channel.is_path_slow(node.clock()) or node.is_busy(node.clock()))
+        if is_search_useful and is_epoch_overdue(node, channel):
+            yield from islice(_iterate_parents_with_capacity(node, channel, parents), MAX_SEARCHED_PARENT_COUNT)
     else:
         yield from parents
         if demand.kind is RequestKind.JOIN:
             yield from find_substitute_relays(node, channel)
 
 
-def _has_only_backup_headroom(node: NodeState, channel: Channel) -> bool:
-    """Return whether the node's own load shows that the primary parent would refuse a join, and the backup would not.
-
-    Over a long link, the request to the primary parent also causes the early report of the join.
-    """
-    primary_link, backup_link = map(node.incoming_links.get, channel.route.parents)
-    if primary_link is None or backup_link is None:
-        return False
-    rate_kbps = node.plan.get_descriptor(channel.index).mean_kbps
-    if is_within_join_limit(primary_link.row, primary_link.load_kbps + rate_kbps):
-        return False
-    may_be_exempt = channel.index in node.plan.event_channels or not node.has_leader
-    is_short = 2 * primary_link.row.fixed_delay_ms < 1000 * JOIN_REPORT_DELAY_S
-    return is_short and not may_be_exempt and is_within_join_limit(backup_link.row, backup_link.load_kbps + rate_kbps)
+def _limit_local_sources(node: NodeState, sources: list[int]) -> list[int]:
+    nodes = node.plan.directory.nodes
+    site = nodes[node.plan.index].site
+    omitted_sources = set([source for source in sources if nodes[source].site == site][MAX_LOCAL_FALLBACK_COUNT:])
+    return [source for source in sources if source not in omitted_sources] if omitted_sources else sources
 
 
 def has_new_idle_primary(node: NodeState, channel: Channel) -> bool:
@@ -222,7 +226,7 @@ def _get_spare_kbps(row: Link) -> int:
 
 
 def _has_failure_spare(row: Link) -> bool:
-    return _get_spare_kbps(row) > 0
+    return row.limit_kbps > row.join_limit_kbps
 
 
 def _get_repair_deadline_s(channel: Channel) -> float:
@@ -305,18 +309,21 @@ def is_epoch_overdue(node: NodeState, channel: Channel) -> bool:
     return node.clock() > max(start_time_s, node.epoch_time_s + SUSPICION_TIMEOUT_S)
 
 
-def _find_parents_with_capacity(node: NodeState, channel: Channel) -> list[int]:
-    """Return the sources of all links that would admit `channel`: the origin, then other sites, widest link first."""
-    plan, nodes, links = node.plan, node.plan.directory.nodes, node.incoming_links
+def _iterate_parents_with_capacity(node: NodeState, channel: Channel, asked_parents: list[int]) -> Iterator[int]:
+    """Yield the other sources that would admit `channel`: the origin, then other sites, widest link first."""
+    plan, nodes, now_s = node.plan, node.plan.directory.nodes, node.clock()
     origin, load = plan.get_assignment(channel.index).node, compute_channel_load(plan.get_descriptor(channel.index))
-    sources = [
-        source
-        for source, link in links.items()
-        if (nodes[source].role == "edge" or source == origin)
-        and source not in channel.route.tried_parents
-        and can_admit_load(link.row, add_load(load, (link.load_kbps, 0, 0)))
+    site = nodes[plan.index].site
+    rows = [
+        (source != origin, nodes[source].site == site, -link.row.limit_kbps, position, link)
+        for position, (source, link) in enumerate(node.incoming_links.items())
+        if (nodes[source].role == "edge" or source == origin) and link.row.limit_kbps > link.load_kbps + load[0]
     ]
-    return sorted(sources, key=lambda each: (each != origin, each in plan.site_edges, -links[each].row.limit_kbps))
+    for *_, link in sorted(rows):
+        is_available = link.is_reachable and not link.is_source_busy(now_s) and link.source not in asked_parents
+        is_available = is_available and not _depends_on_node(channel, link.source)
+        if is_available and can_admit_load(link.row, add_load(load, (link.load_kbps, 0, 0))):
+            yield link.source
 
 
 def _has_failed_primary_path(channel: Channel) -> bool:

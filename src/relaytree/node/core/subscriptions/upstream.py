@@ -44,6 +44,7 @@ from relaytree.node.core.subscriptions.parent_selection import (
     is_new_load,
     is_parent_cut_off,
     is_replacing_failed_relay,
+    iterate_parent_links,
     requires_fallback,
     select_parent,
     select_parent_for_late_path,
@@ -880,11 +881,10 @@ class UpstreamManager:
     def _find_other_repair_link(
         self, channel: Channel, demand: Demand, vetoed_link: IncomingLink, now_s: float
     ) -> IncomingLink | None:
-        node, excluded_parents = self._node, {vetoed_link.source}
-        while demand.kind is RequestKind.REPAIR and (link := select_parent(node, channel, demand, excluded_parents)):
+        node, is_repair = self._node, demand.kind is RequestKind.REPAIR
+        for link in iterate_parent_links(node, channel, demand, [vetoed_link.source]) if is_repair else ():
             if admission_probes.check_admission(node, channel, link, demand.kind, now_s) is None:
                 return link
-            excluded_parents.add(link.source)
         return None
 
     def _probe_link(self, link: IncomingLink | None, now_s: float) -> None:
