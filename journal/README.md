@@ -62,6 +62,7 @@ at that time, so a later entry can replace its mechanism or its figures. The [ma
 - [One shortage rule](shortage-rule.md)
 - [Only a bottleneck ends streams](shortage-evidence.md)
 - [A busy relay keeps forwarding](update-queue.md)
+- [What a join, a repair and a move cost between nodes](subscription-costs.md)
 - [Admission by declared capacity and lasting evidence](admission-by-lasting-evidence.md)
 - [The plan's capacity refusal binds only new requests](capacity-refusals.md)
 - [Admission on a host that is short of CPU time](cpu-admission.md)
