@@ -13,7 +13,6 @@ from relaytree.model.origin_assignment import SuccessorStatus
 from relaytree.model.reports import NodeReport
 from relaytree.model.topology import Trunk
 from relaytree.node.timing import RECOVERY_BOUND_S
-from tests.controller import test_failure_detector
 from tests.controller.test_failure_detector import ORIGIN, SINGLE_NODE, SITE_1, STEP_S, TOPOLOGY, Cluster
 from tests.planning.test_origin_selection import EAST_EDGE, WEST_EDGE, OriginDriver, create_network
 from tests.support.plans import create_topology
@@ -84,13 +83,12 @@ def test_failover_finds_the_cut_of_its_successors_idle_trunk(is_origin_silent):
 @pytest.mark.parametrize(
     "site", [10, pytest.param(19, marks=pytest.mark.xfail(reason="B16", strict=True, raises=AssertionError))]
 )
-def test_failover_in_a_ring_of_40_sites_finds_a_cut_on_the_successors_shortest_path(monkeypatch, site):
+def test_failover_in_a_ring_of_40_sites_finds_a_cut_on_the_successors_shortest_path(site):
     topology = create_topology((1, *[2] * 39))
     pairs = [(index, (index + step) % 40) for index in range(40) for step in (-1, 1)]
     channels = tuple(replace(each, backup_origin=1) for each in topology.channels)
     topology = replace(topology, trunks=tuple(Trunk(*each, 2, 0.1, 1000) for each in pairs), channels=channels)
-    monkeypatch.setattr(test_failure_detector, "TOPOLOGY", topology)
-    cluster = Cluster(started_nodes=range(len(topology.nodes)))
+    cluster = Cluster(started_nodes=range(len(topology.nodes)), topology=topology)
     cluster.run_for(0.5)
     cluster.cut_trunks.add(frozenset({site, site + 1}))
     cluster.detector.check_successor_trunks(1, cluster.now_s)
