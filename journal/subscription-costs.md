@@ -56,5 +56,7 @@ The gain at full size was not measured.
 
 ## What stands in the way
 
+With 18 edges and a pause of 1 s, three seeds at 45531ee7 ended 165, 0 and 390 streams, against 476 to 1,547 before. That commit also has cheaper requests and polls.
+
 A repair still costs more than a join, and not half. It is a join at the standby plus the replay, and a move follows it. A subscription takes two updates at each end and one for its close,
 which is about two thirds of the updates after a pause. Fewer need a plan that adopts the repaired route, or state in arrays that compiled code updates.
