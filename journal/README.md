@@ -86,6 +86,7 @@ at that time, so a later entry can replace its mechanism or its figures. The [ma
 - [Writing to 2,100 viewers without delaying overlay children](viewer-output.md)
 - [Viewer workers](viewer-workers.md)
 - [A burst of requests beside forwarding](viewer-requests.md)
+- [What a join costs its edge](join-costs.md)
 
 ## Planners and epochs
 
