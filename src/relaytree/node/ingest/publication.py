@@ -4,8 +4,10 @@ import asyncio
 import math
 import time
 from abc import ABC, abstractmethod
+from bisect import bisect_right
 from collections import deque
 from collections.abc import Callable
+from operator import itemgetter
 from typing import Generic, TypeVar
 
 from relaytree.model.errors import InputError
@@ -26,6 +28,7 @@ MAX_RECORD_BURST_COUNT = 10_000
 _FRAME_BATCH_COUNT = 64
 _MAX_LEADING_SEGMENT_COUNT = 4  # Those before the first with media are published with it, and earlier ones never.
 _TIMER_RESOLUTION_S = 0.001
+_TIMER_WINDOW_S = 0.004  # The segments of one poll close together. Their frames wait for the same later poll.
 _FRAME_KIND = int(RecordKind.FRAME)
 
 _Frame = TypeVar("_Frame")
@@ -238,4 +241,5 @@ class SegmentTimer:
     def _set_timer(self) -> None:
         self._is_set = bool(self._deadlines)
         if self._is_set:
-            asyncio.get_running_loop().call_later(self._deadlines[0][0] - time.monotonic(), self._close_segments)
+            index = bisect_right(self._deadlines, self._deadlines[0][0] + _TIMER_WINDOW_S, key=itemgetter(0)) - 1
+            asyncio.get_running_loop().call_later(self._deadlines[index][0] - time.monotonic(), self._close_segments)
