@@ -8,8 +8,8 @@ shared machine. Microseconds per picture, median (worst) of three alternating ru
 | as each picture arrives | 124 (126) | 183 (189) |
 | once per tick | 95 (97) | 151 (151) |
 
-A busy origin sleeps until its next poll, reads every publisher, and then polls. The frames would have waited for that
-poll anyway. An edge cannot do this, because its viewers' requests would wait too.
+A busy origin slept until its next poll, read every publisher, and then polled. That caused
+[LM1](bugs/LM1-unread-publishers.md), and [reads in the poll](#reads-in-the-poll) have replaced it.
 
 Closing MPEG-TS segments from a timer, instead of a timeout around each read, went from at least 210 (a full core) to 186
 in single runs.
@@ -93,3 +93,35 @@ Each origin faults in about 1 GB of new memory while its viewers join. Runs besi
 I expected cache misses to dominate, and so expected warm code to be nearly free. On this machine the time follows the number of bytecodes instead. The kernel and libc take a quarter of
 the time, so the roofline is still about 20 µs. The remaining steps remove whole layers of calls: reading the publishers' sockets in one compiled call (about 12% of the profile, but only
 without TLS), and one kernel for the input, the meter and the numbering of a picture that begins no part (about 10%).
+
+## Reads in the poll
+
+After authentication, a publisher's socket leaves the event loop for an epoll instance that the node's poller watches. Each poll reads up to 2 MiB of each socket, for up to 10 ms,
+and publishes the frames as one batch. With TLS, the reader decrypts from the session directly, so whole chunks bypass both the event loop's TLS protocol and aiohttp.
+
+| three alternating runs on a shared host, µs per picture | before | after |
+| --- | --- | --- |
+| `busiest`, MPEG-TS | 72, 66, 73 | 71, 70, 80 |
+| `busiest`, MPEG-TS, TLS | 92, 114, 114 | 113, 102, 104 |
+| `dense`: 30,000 records a second | a full core; two runs published only 94 and 95% | 30, 30, 28; once 23 |
+| `busiest`, records, TLS; single runs that did not alternate | 90 | 63 |
+
+**MPEG-TS gained nothing beyond the noise**, and 30,000 pictures a second still exceed a core. I first believed in 121 against 96 µs, from two single runs 30 minutes apart.
+Its segments were already published in batches, and a read from Python costs what the other changes saved.
+
+| change | its own gain |
+| --- | --- |
+| the reader, the batch and the direct decryption | LM1's origin took 53% of a core, and carried the wide channel |
+| a channel's second frame stays in the batch, a batch checks the time once a millisecond, and a connection remembers that it may bypass the parser | 53 to 38% there, and 48 to 26% in LM5's script; single runs |
+| listeners publish in batches | not measured |
+| the segments of one poll close in one timer call; it came after the table's runs | one call instead of one for each millisecond of reads; its CPU time was not measured |
+
+**The limit.** With TLS and MPEG-TS, `perf` shows 69% in the interpreter, 8% in the kernel, 6% in OpenSSL, 5% in copying and clearing memory, and 3% in compiled code. So the limit is about 21 µs.
+A plain picture takes about 2,100 bytecodes in 50 functions, none above 150.
+
+| considered, and not built | why |
+| --- | --- |
+| Inline the remaining layers | About 350 bytecodes, for a second copy of their conditions. |
+| One kernel from the read to the arena | It needs about 25 fields of six classes in shared rows. A fifth of the pictures have a stamp, a keyframe or an audio header, so I estimate 47 µs for MPEG-TS, and 27 for records. This is the next step. |
+| The links' compiled TLS records | Python's `ssl` exports its keys only to a file, and foreign clients may pad records or request key updates. It would save about 5 µs. |
+| Ingest in processes of its own | It moves half of the time, but removes none, and a TLS session cannot move after its handshake. |

@@ -188,3 +188,16 @@ async def test_part_of_an_upload_has_the_time_at_which_it_reached_the_machine():
             await wait_until(lambda: data_plane.payloads)
     assert earliest_time_s - 0.05 < data_plane.source.drained_time_s < latest_time_s + 0.3
     assert data_plane.source.is_throttled
+
+
+@both_schemes
+async def test_next_request_does_not_replace_a_complete_body_that_awaits_a_poll(certificate, has_tls):
+    """SA2."""
+    async with connect_publisher(certificate if has_tls else None) as (data_plane, client):
+        client.sendall(encode_chunk(b"last") + b"0\r\n\r\n")
+        _, writer = await asyncio.open_connection(*client.getpeername(), ssl=client.context if has_tls else None)
+        with contextlib.closing(writer):
+            writer.write(encode_request(1, has_last_chunk=False))
+            assert b" 200 " in await asyncio.to_thread(client.recv, 1000)
+            await data_plane.poll_until(lambda: len(data_plane.payloads) == 2)
+        assert data_plane.payloads == [b"last", b"frame"]

@@ -57,6 +57,7 @@ class BodyPoller:
     def __init__(self, data_plane: DataPlane) -> None:
         self._data_plane = data_plane
         self._bodies: dict[int, _Body] = {}  # By descriptor, unless they are paused.
+        self._source_bodies: dict[FrameSource, _Body] = {}  # Until their handlers end.
         self._epoll: select.epoll | None = None
         self._round: list[tuple[int, int]] = []  # The events that remain, last one first.
         self._has_unread_input = False  # In a socket of the present round.
@@ -69,9 +70,17 @@ class BodyPoller:
         """Read `connection` instead of the event loop, and record in `source` how long each read's bytes waited."""
         with contextlib.ExitStack() as stack:
             if connection is not None and not connection.transport.is_closing():  # Otherwise all input has been read.
-                connection.set_reader(_Body(self, connection, source))
+                body = self._source_bodies[source] = _Body(self, connection, source)
+                stack.callback(self._source_bodies.pop, source)
+                connection.set_reader(body)
                 stack.callback(connection.set_reader, None)
             yield
+
+    def read_source(self, source: FrameSource) -> bool:
+        """Read the socket of `source` before the next poll. Return whether it belongs to this poller."""
+        if (body := self._source_bodies.get(source)) is not None and self._bodies.get(body.descriptor) is body:
+            self._read_body(body, time.monotonic())
+        return body is not None
 
     def add_body(self, body: _Body) -> None:
         if self._epoll is None:  # An edge never has a publisher.

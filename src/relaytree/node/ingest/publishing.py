@@ -44,6 +44,7 @@ from relaytree.runtime.request_bodies import feed_request_body
 from relaytree.runtime.tasks import start_task
 
 _TIMER_RESOLUTION_S = 0.002
+_PREDECESSOR_ITERATION_COUNT = 8  # Of the event loop. They pass the end of a TLS session on to its handler.
 # tcpi_last_data_sent and tcpi_last_data_recv, which start when the connection is established.
 _TCP_INFO_AGES = struct.Struct("=44xI4xI")
 
@@ -139,6 +140,8 @@ class PublishingService:
     async def _serve_request(self, request: web.Request, is_transport_stream: bool) -> web.Response:
         channel = resolve_channel(self._data_plane, request.match_info["channel"])
         role = parse_role(request.query.get("role", "main"))
+        await self._read_predecessor(channel, role)
+        channel = resolve_channel(self._data_plane, request.match_info["channel"])  # An epoch may have removed it.
         if (error := self._check_origin(channel)) is not None:
             raise error
         if not request.body_exists and request.content_length is None:
@@ -153,6 +156,14 @@ class PublishingService:
         target = channel, request.raw_path, request.headers.get(hdrs.AUTHORIZATION)
         await self._partial_uploads.append_body(target, offset, partial(_read_timed_chunk, request), serve_body, source)
         return create_json_response({})
+
+    async def _read_predecessor(self, channel: int, role: Role) -> None:
+        """A request waits for no poll, so it would replace a publisher whose complete body is still in its socket."""
+        for _ in range(_PREDECESSOR_ITERATION_COUNT):
+            publication = self.publications.get((channel, role))
+            if publication is None or not self._poller.read_source(publication.source):
+                return
+            await asyncio.sleep(0)
 
     async def _serve_body(
         self,
