@@ -114,3 +114,18 @@ def test_only_a_burst_that_the_origin_has_left_unread_conforms(origin, is_unread
 def test_publisher_above_the_peak_rate_is_refused_while_the_origin_is_behind(origin):
     origin.source.is_throttled = True
     assert any(isinstance(origin.read_frame(0.001, PAYLOAD), Refusal) for _ in range(200))
+
+
+@pytest.mark.parametrize("pause_s", [0.5, 0.8])
+def test_keepalives_follow_a_pause_in_which_the_publisher_became_silent(origin, pause_s):
+    """SA1: the last frame waited for the whole pause, but no other frame was unread."""
+    origin.overlay.add_viewer(1)
+    for _ in range(10):
+        origin.source.drained_time_s = origin.network.now_s + INTERVAL_S
+        origin.read_frame(INTERVAL_S)
+    origin.network.pause_process(0, pause_s)
+    assert origin.read_frame(pause_s - 0.001) > pause_s / 2
+    stream = origin.overlay.get_process(0).core.state.channels[0].stream
+    keepalive_time_ms = stream.keepalive_time_ms
+    origin.network.run_for(0.4)
+    assert stream.keepalive_time_ms > keepalive_time_ms
