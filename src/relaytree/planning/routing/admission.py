@@ -134,7 +134,7 @@ def admit_channel(state: State, channel_index: int, mask: int, options: Record) 
         link, hop = state.links[get_or_create_link(state, parent, node)], state.hops[item.hop]
         sender, is_new = state.nodes[parent], not flags[node] & ACTIVE
         if link.branch_count == 0:
-            link.allowance_ms = link.allowed_queue_ms = math.inf
+            link.allowance_ms = link.allowed_queue_ms = item.scale
         link.allowed_queue_ms, allowance_ms = min(link.allowed_queue_ms, item.scale), min(link.allowance_ms, item.scale)
         old_queue_ms = to_float(link.queue_delay_ms)
         queue_ms = min(item.scale, old_queue_ms) if link.branch_count > 0 else item.scale
