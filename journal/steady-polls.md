@@ -57,7 +57,7 @@ In the last three rows, "before" is 58d72207, and "after" includes the other cha
 ## Costs
 
 - The sparse tick adds up to 15 ms on each hop, and to each hop of a join. The p99 delay rose from 30 ms to 50 to 70 ms in the full shape, and to 100 ms in the thin one, whose processes also waited for CPUs.
-  A relay checks only its own slack, so a descendant with under 15 ms for each such hop can be late. Nodes with a channel of ten or more frames a second keep their ticks.
+  A relay first checked only its own slack, which [made distant descendants late](bugs/SB1-sparse-tick-ignores-descendants.md). Nodes with a channel of ten or more frames a second keep their ticks.
 - A sparse link whose heartbeat is overdue shows its lag up to 0.2 s later.
 - Up to 0.4 ms of writes to viewers precede the writes to children, in a poll that has other messages too.
 - An edge with 32 or more local viewers and under `MIN_CAPACITY` notices the start of a congestion or of late output up to 0.4 s later.

@@ -9,6 +9,7 @@ import msgspec
 import pytest
 
 from relaytree.model.node_plan import LINK_FORMAT, NodeUpdate
+from relaytree.model.sizing import compute_queue_allowance_ms
 from relaytree.node.core.state import NodeState
 from relaytree.node.io import tick
 from relaytree.node.timing import AVOIDANCE_DURATION_S, CHILD_TIMEOUT_S, MAX_LAG_S, SPARSE_PING_DELAY_S
@@ -196,6 +197,17 @@ def test_many_sparse_channels_with_slack_have_a_long_tick_on_any_host(fps_values
     node.channels[40].delay_ms = delay_ms
     ticks = tick.compute_min_ticks(0.0, tick.can_use_sparse_tick(node))
     assert ticks == (tick.MIN_TICK_S,) * 2 + (tick.SPARSE_TICK_S if expected else tick.MIN_TICK_S,) * 2
+
+
+@pytest.mark.parametrize(("slack_ms", "expected"), [(160, True), (140, False), (10, False)])
+def test_relay_has_a_long_tick_only_if_its_descendants_have_slack(slack_ms, expected):
+    node = NodeState("edge", lambda: 0.0, None, random.Random(0))
+    definitions = (msgspec.structs.replace(DEFAULT_CHANNEL, fps=5),) * 80
+    node.plan.directory = msgspec.structs.replace(node.plan.directory, channels=definitions)
+    node.channels = {index: SimpleNamespace(is_origin=False, delay_ms=0) for index in range(len(definitions))}
+    rows = [SimpleNamespace(queue_delay_ms=compute_queue_allowance_ms(each)) for each in (300, slack_ms)]
+    node.active_outgoing_links = [SimpleNamespace(row=row) for row in rows]
+    assert tick.can_use_sparse_tick(node) is expected
 
 
 @pytest.mark.parametrize(("fps", "expected_counts"), [(5, range(30, 51)), (30, range(190, 300))])

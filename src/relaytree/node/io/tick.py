@@ -6,6 +6,7 @@ longer tick therefore costs less delay than the run queue that it avoids. See jo
 
 from typing import NamedTuple
 
+from relaytree.model.sizing import compute_queue_allowance_ms
 from relaytree.node.core.state import NodeState
 
 MIN_TICK_S = 0.005
@@ -20,7 +21,7 @@ UNSETTLED_WAIT_RATIO = 12.0
 # polls are what ends a saturation, and a run queue of that length delays frames by more. See journal/cpu-admission.md.
 _CROWDED_TICKS = (0.12, MAX_TICK_S), (0.15, 0.035), (0.3, 0.06), (0.6, 0.12)  # In the order of `MinTicks`.
 # A node with only sparse channels has at least this tick on any host, if they have so many frames together that it
-# would otherwise wake up in nearly every short one, and each path leaves this much of its bound.
+# would otherwise wake up in nearly every short one, and each path through it leaves this much of its bound.
 SPARSE_TICK_S, _MIN_SPARSE_FPS, _MIN_SPARSE_SLACK_MS = 0.02, 2 / MIN_TICK_S, 160.0
 EXTENDED_TICK_S = 0.006  # Unless a request or a frame waits.
 # Work above a share of a tick extends the next, up to a duration, so that each system call moves more frames. The
@@ -59,6 +60,10 @@ def compute_min_ticks(crowding_delay_s: float, has_sparse_tick: bool = False) ->
 def can_use_sparse_tick(node: NodeState) -> bool:
     """An origin cannot, because it knows none of its channels' paths."""
     if not node.has_only_sparse_channels():
+        return False
+    # The planner derives a link's queue delay from the least slack of the paths below it.
+    min_queue_delay_ms = compute_queue_allowance_ms(_MIN_SPARSE_SLACK_MS)
+    if any(link.row.queue_delay_ms < min_queue_delay_ms for link in node.active_outgoing_links):
         return False
     definitions, total_fps = node.plan.directory.channels, 0.0
     for index, channel in node.channels.items():
