@@ -7,6 +7,8 @@ The main job is curlew with all 500,000 pairs on 1,216 real nodes. One host carr
 
 At 9b0c0df9, 160 machines with 8 vCPUs were 85 to 91% busy with all pairs, so no smaller cluster answers them.
 The first run failed to sample the nodes. A second one, with only the largest metro on 16 machines, asks what an edge costs on such machines without the rest of the network.
+A third repeats the first after the first changes, to find the next bottleneck.
+A fourth answers the second question. A fifth repeats the kick-off at full bitrate on the 44 machines of [its first run](whole-network-on-many-machines.md): does it still end 9,000 streams?
 
 # Release 9b0c0df9
 

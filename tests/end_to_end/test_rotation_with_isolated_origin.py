@@ -46,7 +46,8 @@ async def test_heal_ends_only_the_publisher_that_began_after_the_overlap(tmp_pat
         old_publisher.cancel()
 
 
-async def test_heal_keeps_a_publisher_that_began_in_the_isolation_before_the_rotation(tmp_path) -> None:
+@pytest.mark.parametrize("heal_delay_s", [0, 2], ids=["during_the_overlap", "after_the_overlap"])
+async def test_heal_keeps_a_publisher_that_began_in_the_isolation_before_the_rotation(tmp_path, heal_delay_s) -> None:
     topology = create_topology({"a": 1}, [("cloud", "a", 5, 0.5)], channel_count=1)
     async with start_cluster(topology, tmp_path / "cluster") as cluster, Client(cluster.tokens["publish"]) as client:
         await cluster.set_network_faults(NetworkFaults(isolated_groups=(frozenset(["origin"]),)))
@@ -54,7 +55,7 @@ async def test_heal_keeps_a_publisher_that_began_in_the_isolation_before_the_rot
         await asyncio.sleep(2)
         operator = Operator("--state-directory", cluster.state.path)
         await operator.run_command("token", "rotate", "publish", "--overlap-s", 1)
-        await asyncio.sleep(2)  # The overlap ends before the heal.
+        await asyncio.sleep(heal_delay_s)
         await cluster.set_network_faults(NetworkFaults())
         await asyncio.wait([task], timeout=5)
         assert task.cancel(), task.exception()
