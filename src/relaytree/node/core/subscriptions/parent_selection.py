@@ -181,6 +181,8 @@ def has_alternative(node: NodeState, channel: Channel, parent: int, requires_bac
     route = channel.route
     if not requires_backup:
         return True
+    if (previous := route.previous) is not None and previous.link.source == parent and not previous.is_healthy:
+        return True  # The node has another path, which `parent` may use only if the node does not depend on it.
     primary, backup = route.parents
     if parent == backup:
         return False
