@@ -61,6 +61,7 @@ overload, and the second also had changes to the nodes. **So the target is not s
 
 - A hung primary frontend delays a blocked join by about 0.1 s. Before, a frontend's failure delayed nothing. A report that it has acknowledged and not yet forwarded, within 4 ms, waits up to 1 s.
 - A reservation that nothing waits for is released up to 1.5 s later, and join headroom is renewed up to 0.5 s later. The effect on the bill was not measured.
+- Joins that needed the capacity of a departed viewer were refused more often. The fix of [SB2](bugs/SB2-join-after-departure-is-refused.md) restores some of the messages.
 
 ## Checks
 

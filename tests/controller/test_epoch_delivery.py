@@ -171,6 +171,16 @@ async def test_node_is_told_at_once_that_the_planner_waits_for_its_confirmation(
     assert await network.save_epoch([2, 4], confirming_nodes=(2,)) == [2]
 
 
+async def test_secondary_frontend_sends_the_epochs_of_an_awaited_release_at_once_to_few_nodes(network, monkeypatch):
+    """SB2: the primary frontend may be on the longer path."""
+    await network.save_epoch([1, 3, 5], urgent_nodes=(1, 3, 5))
+    assert await network.save_epoch([1, 3, 5], urgent_nodes=(3,), confirming_nodes=(1,)) == [1, 3]
+    assert await network.save_epoch([1, 3, 5], urgent_nodes=(3,)) == [3]  # This epoch has the raise.
+    assert await network.save_epoch([1, 3, 5], urgent_nodes=(3,)) == []
+    monkeypatch.setattr("relaytree.controller.frontend.distributor.MAX_DUPLICATED_UPDATE_COUNT", 1)
+    assert await network.save_epoch([1, 3, 5], urgent_nodes=(3,), confirming_nodes=(1,)) == []
+
+
 async def test_loss_reaches_every_session_at_once_and_the_primary_ones_first(network):
     await network.save_epoch([2, 4, 6])
     assert await network.save_epoch([4, 5], lost_nodes=frozenset({9})) == [4, 2, 6, 5, 1, 3]

@@ -8,6 +8,7 @@ from types import SimpleNamespace
 import msgspec
 import pytest
 
+from relaytree.model.control_messages import REPORT_INTERVAL_S
 from relaytree.model.node_plan import LINK_FORMAT, NodeUpdate
 from relaytree.model.sizing import compute_queue_allowance_ms
 from relaytree.node.core.state import NodeState
@@ -149,6 +150,23 @@ def test_batching_node_of_a_large_network_confirms_an_epoch_in_its_periodic_repo
     overlay.network.pause_process(RELAY, 5.0)
     overlay.network.run_for(0.5)
     assert report_times_s  # A suspicion never waits.
+
+
+@pytest.mark.parametrize("is_large_network", [False, True])
+def test_edge_of_a_large_network_reports_one_departure_per_report_interval_at_once(monkeypatch, is_large_network):
+    """SB2: a join at another edge may wait for the capacity of the pair."""
+    max_node_count = LEAF if is_large_network else LEAF + 1
+    monkeypatch.setattr("relaytree.node.core.forwarding_core.MAX_BROADCAST_NODE_COUNT", max_node_count)
+    overlay, _ = start_overlay(3)
+    leaf, reported_counts = overlay.get_process(LEAF).core, []
+    leaf.set_report_callback(lambda: reported_counts.append(leaf.create_report(is_snapshot=False).viewer_counts))
+    for channel in range(3):
+        leaf.set_viewer_count(channel, 3)
+        leaf.set_viewer_count(channel, 2)
+    for channel in range(3):
+        leaf.set_viewer_count(channel, 0)
+        overlay.network.run_for(0.6 * REPORT_INTERVAL_S)
+    assert reported_counts == ([{0: 0, 1: 2, 2: 2}, {1: 0, 2: 0}] if is_large_network else [])
 
 
 def test_rare_heartbeats_of_a_batching_parent_are_no_lag(monkeypatch):

@@ -28,6 +28,9 @@ from relaytree.runtime.messages import MessageConnection, encode_message
 _MIN_SEND_DURATION_S = BATCH_DELAY_S
 _MAX_SEND_DURATION_S = 2 * TICK_INTERVAL_S
 _MAX_PRIORITIZED_PATH_COUNT = 100
+# A release takes several epochs in a row, and the primary frontend may be on the longer path. So up to this many
+# waiting secondary sessions get those epochs at once too. More indicate an overload, which the copies would prolong.
+MAX_DUPLICATED_UPDATE_COUNT = 16
 # A paced update follows the session's previous update by this time, so at most one lies between two periodic reports.
 PACED_UPDATE_INTERVAL_S = REPORT_INTERVAL_S / 2
 
@@ -61,7 +64,7 @@ class Distributor:
     | the node                                        | primary frontend  | secondary frontend                    |
     | ----------------------------------------------- | ----------------- | ------------------------------------- |
     | is affected by a fault or an operator's change  | at once           | at once, after the primary sessions   |
-    | waits, or a viewer or the planner waits for it  | at once           | paced                                 |
+    | waits, or a viewer or the planner waits for it  | at once           | paced, except around a release        |
     | is affected otherwise                           | paced             | on request, if the primary has failed |
     | is not affected                                 | on request        | likewise                              |
 
@@ -91,6 +94,7 @@ class Distributor:
         self._paced_sessions: dict[NodeSession, None] = {}
         self._congested_sessions: dict[NodeSession, None] = {}
         self._has_work = asyncio.Event()
+        self._is_release_awaited = False  # The latest epoch has `confirming_nodes`.
 
     @property
     def epoch(self) -> int:
@@ -151,9 +155,12 @@ class Distributor:
             sessions += self.sessions.values()
         self.schedule_updates([*(each for each in sessions if not each.is_secondary), *self._start_epochs])
         paced_sessions = [each for each in sessions if each.is_secondary]
-        if urgent_nodes is None:
+        was_release_awaited, self._is_release_awaited = self._is_release_awaited, bool(delta.confirming_nodes)
+        is_releasing = was_release_awaited or self._is_release_awaited
+        if urgent_nodes is None or (is_releasing and len(paced_sessions) <= MAX_DUPLICATED_UPDATE_COUNT):
             self.schedule_updates(paced_sessions)
-        else:
+            paced_sessions = []
+        if urgent_nodes is not None:
             paced_sessions += [each for each in map(self.sessions.__getitem__, affected_nodes) if not each.is_secondary]
             self._paced_sessions |= dict.fromkeys(paced_sessions)
             self._schedule_paced_updates()

@@ -10,6 +10,7 @@ from collections import deque
 from collections.abc import Callable, Collection, Mapping, Set
 from contextlib import AbstractContextManager
 
+from relaytree.model.control_messages import MAX_BROADCAST_NODE_COUNT, REPORT_INTERVAL_S
 from relaytree.model.node_plan import NodePlan, NodeUpdate, StaleIndexes
 from relaytree.model.rate_requests import Purpose
 from relaytree.model.refusal import Refusal
@@ -81,6 +82,7 @@ class ForwardingCore:
         self.has_unread_input = False  # The driver sets it if it has read only part of what has arrived.
         self._changed_viewer_counts: dict[int, int] = {}
         self._reported_blocked_channels: set[int] = set()  # Of the latest report.
+        self._departure_report_time_s = -math.inf
         self._origin_change_times_s: dict[int, float] = {}  # By channel.
         node.plan.stale_index_callbacks.append(self._discard_indexes)
         node.plan.descriptor_callbacks.append(self._update_rates)
@@ -208,6 +210,18 @@ class ForwardingCore:
             state.viewers.set_count(viewer_count)
             self._changed_viewer_counts[channel] = viewer_count
             self.state.note_viewer_count(state)
+            if viewer_count == 0:
+                self._report_departure()
+
+    def _report_departure(self) -> None:
+        """A join at another edge may require the pair's capacity, and the planner could not ask for it in time.
+
+        In a small network, the confirmation of that join's epoch carries the departure. See journal/bugs/SB2-*.md.
+        """
+        now_s, is_large_network = self.state.clock(), len(self.plan.directory.nodes) > MAX_BROADCAST_NODE_COUNT
+        if is_large_network and now_s >= self._departure_report_time_s + REPORT_INTERVAL_S:
+            self._departure_report_time_s = now_s
+            self.state.report_callback()
 
     def get_buffered_frames(self, channel: int) -> Mapping[int, Buffer]:
         return self.state.channels[channel].buffer
