@@ -32,7 +32,10 @@ With both, the script had 1 refusal in 144 requests, in six runs on a busy machi
 **Cost.** At most one more report a second from each edge, to its primary frontend, and 16 more updates an epoch from each frontend. With 1,216 nodes, that is up to 400 reports a second at a frontend,
 or 0.05 to 0.1 core at the known cost of a report. It was not measured at that size.
 
-**Still open.** The steps still take most of the timeout. An edge's second departure within a second waits as before, and so do the copies for over 16 nodes. No test shows the rare remaining refusal.
+**Still open.** The steps still take most of the timeout. An edge's second departure within a second waits as before, and so do the copies for over 16 nodes. No test shows the remaining refusals.
+
+The script's setup, whose joins follow each other without any departure, ended in a refusal before the fifth channel in 7 of 17 runs with the fix, 6 of 20 without it, and 1 of 5 at 58d72207.
+Most of those refusals were timeouts. They were not traced.
 
 **Tests.** `test_edge_of_a_large_network_reports_one_departure_per_report_interval_at_once` in `tests/node/core/test_sparse_links.py`, and
 `test_secondary_frontend_sends_the_epochs_of_an_awaited_release_at_once_to_few_nodes` in `tests/controller/test_epoch_delivery.py`.
