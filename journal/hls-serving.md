@@ -71,3 +71,16 @@ Chromium's player also failed after an outage of 4 s, with "Unable to seek past 
 have them, so those two get a media playlist of their own.
 It still hung in 2 of 13 outages: it had stalled, and then got a segment of one part before the hole, which was too little to restart it. That
 playlist now lists such a remainder as a gap.
+
+## 400 channels against the release
+
+Alternating runs of 2,100 viewers, with 4 CPUs for the edge. **On a quiet host the release delivers the parts too,** so its third came from a slower or shared one.
+Beside other load on the edge's CPUs, both versions refuse viewers and shed channels.
+
+| | 9b0c0df9 | 2d35c2f7 |
+| --- | --- | --- |
+| quiet: parts delivered, % | 100, 99.5, 100 | 100, 100, 99.8 |
+| relay process, cores | 0.75, 0.63, 0.56 | 0.56, 0.66, 0.53 |
+| p99 after a part's listing, ms | 57, 42, 27 | 16, 22, 16 |
+| refused requests | 31, 0, 0 | 0, 0, 0 |
+| beside uncontrolled other load: parts delivered, % | 67, 1, 25 | 38, 27, 75 |

@@ -43,6 +43,20 @@ With the changes of the subscriptions and the steady path, in three alternating 
 So the edge shows no gain with HTTPS, where the handshake and the messages to the worker dominate. A resume of three frames took 2.8 ms in a run in which a join took 1.4.
 Four edges in two metros, with 1,500 channels of curlew and 49 joins a second each, took 3.05 ms for a join, against 4.1 before all these changes. Each version ran once.
 
+## With a real plan
+
+18 edges with one CPU each and 1,600 channels, on a quiet host with 32 vCPUs, in alternating runs of three new seeds. A join's cost is the edges' CPU time in 20 s of 55 joins a second each,
+less the steady cost scaled by the pairs, over the joins. The figures include the changes to polls, subscriptions and the planner.
+
+| | 9b0c0df9 | 8ca4f43e |
+| --- | --- | --- |
+| a join, ms | 5.45, 5.83, 5.82 | 2.74, 3.29, 2.93 |
+| the same in the last 10 s, less the whole steady cost | 4.42, 4.59, 4.55 | 1.96, 2.28, 1.83 |
+| a steady edge, cores | 0.250, 0.256, 0.252 | 0.197, 0.195, 0.198 |
+| p99 delay, ms | 40 to 50 | 80 |
+
+With 2,300 channels each and one edge's pause of 1 s, 9b0c0df9 ended 39,464, 39,980 and 39,503 streams and did not recover. 45531ee7 ended 165, 0 and 390.
+
 ## Tried and not kept
 
 | option | result |
