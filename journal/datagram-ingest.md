@@ -12,7 +12,7 @@ MediaMTX or ffmpeg. An earlier prototype, with one Python call for each datagram
 | A socket filter admits `source`, and then only the sender's port. | Compare addresses after the read. | A flood would fill the buffer. `connect` also filters, but fixes the local address of a wildcard socket. |
 | Continuity counters give plain UDP its order. | Repair only RTP. | A datagram that continues the counters passes at once, so a clean stream is never changed. |
 
-The filter's drops and those of a full buffer share one kernel counter. So neither counts as an error; an overflow also shows as a gap.
+The filter's drops and those of a full buffer share one kernel counter. [The buffer's use](bugs/U25-buffer-overflow-is-silent.md) tells them apart.
 
 Plain UDP has limits. A datagram can pass a late one with which it shares no PID, which no decoder notices. A gap of exactly 16 packets of each PID is invisible.
 
@@ -86,3 +86,13 @@ A loss in filler with datagrams of other sizes can still look like a copy, and t
 **Counters cannot repair every late datagram (IG16).** Take datagrams A, B, C, D of one PID with 7, 7, 2 and 7 packets. A and D begin with the same counter.
 So the arrivals B C A D, in which A is late, and B C D A, in which it is later, have the same counters at every position. They require different repairs.
 `test_datagrams_whose_counters_permit_two_orders_pass_unchanged_and_are_counted` shows it. RTP has no such limit.
+
+The proof in full. After a datagram that ends with the counter *c*, four datagrams arrive that begin with *c* + 8, *c* + 15, *c* + 1 and *c* + 1, and have 7, 2, 7 and 7 packets.
+Call them B, C, X and Y. Both X B C Y and Y B C X have no gap and end with the same counter, so both are valid streams with the same continuation. The first reaches
+the receiver like this if one datagram is 2 positions late, the second if one is 3 late. The receiver's input is the same in both cases, byte for byte and in time, so any
+receiver gives the same output, and is wrong for one of them. Only the coded video could tell, which may be scrambled.
+
+The tester's script demanded the repair of all. `test_datagram_that_is_2_to_4_positions_late_is_repaired_unless_two_orders_are_valid` replaces it, with the same
+division and delays. It requires each repair, unless an exhaustive search that shares no code with the product finds a second valid order. Then the arrivals must pass
+unchanged and be counted. That holds for 28 of its 397 cases. RTP must repair all. The test found a further fault: in 6 of the 28, the reader released only the first datagram,
+and then moved the late one up to 7 positions further. Held datagrams with two orders now leave together.

@@ -13,6 +13,8 @@ from relaytree.controller.planner import planning_loop
 from relaytree.controller.planner.worker import WorkerState
 from relaytree.controller.planner.worker_process import WorkerProcess
 from relaytree.model.node_plan import NO_NODE
+from relaytree.model.origin_assignment import EPOCH_SHIFT
+from relaytree.node.ingest.publication import MAX_RECORDS_PER_S
 from relaytree.planning.epoch_schedule import PACINGS, Cause
 from tests.controller.test_worker import use_cpu
 from tests.support.control_plane import START_TIMEOUT_S, ControlPlane, create_control_plane
@@ -88,6 +90,14 @@ async def test_restarted_origin_waits_for_a_majority_and_gets_a_later_start_epoc
     await control_plane.wait_for_adoption(old_origin.plan.epoch + 1, timeout_s=60)
     assert origin.plan.origin_start.incarnation == origin.incarnation
     assert origin.plan.origin_start.epoch > old_origin.plan.epoch
+
+
+async def test_idle_cluster_saves_epochs_so_that_sequence_numbers_never_run_out(control_plane, monkeypatch):
+    origin = control_plane.nodes[ORIGIN]
+    assert planning_loop.MAX_EPOCH_INTERVAL_S * MAX_RECORDS_PER_S * 2 < 1 << EPOCH_SHIFT
+    monkeypatch.setattr(planning_loop, "MAX_EPOCH_INTERVAL_S", 0.2)
+    expected_epoch = origin.plan.epoch + 6
+    await wait_until(lambda: origin.plan.epoch >= expected_epoch, 30)
 
 
 async def test_stream_of_blocked_joins_is_served_at_a_bounded_epoch_rate(control_plane):

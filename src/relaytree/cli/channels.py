@@ -16,6 +16,7 @@ _COUNT_COLUMNS = {
     "continuity": ("continuity_errors",),
     "pid": ("pid_errors",),
     "lost": ("lost_datagrams",),
+    "overflow": ("overflow_datagrams",),
     "rejected": ("rejected_datagrams",),
     "stalls": ("stalls",),
 }

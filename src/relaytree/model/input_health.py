@@ -13,6 +13,7 @@ ERROR_NAMES = (
     "pmt_errors",
     "pid_errors",
     "lost_datagrams",
+    "overflow_datagrams",
 )
 # These damage no stream by themselves.
 EVENT_NAMES = "stalls", "reordered_datagrams", "duplicate_datagrams", "rejected_datagrams"
@@ -31,7 +32,7 @@ class InputHealth(msgspec.Struct, frozen=True, array_like=True):
     state: InputState
     sender: str | None
     recent_errors: tuple[str, ...]  # Those of `ERROR_NAMES` that occurred within `RECENT_DURATION_S`.
-    has_repeated_errors: bool  # They occurred in more than one second, or a PID has been missing for several.
+    has_repeated_errors: bool  # Two were over a second apart, or a PID has been missing for several.
     message: str  # Why the origin cannot listen, or has recently rejected a publisher.
     bitrate_kbps: int = 0
     counts: dict[str, int] = {}  # Since the origin's start, without zeros.

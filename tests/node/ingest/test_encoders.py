@@ -247,3 +247,10 @@ def test_renumbered_table_keeps_its_clock_reference():
     clock_packet, section_packet, _ = list_packets(output, PMT_PID)
     assert (find_next_event(clock_packet, 0, bytes(PID_COUNT))[2], get_payload(clock_packet)) == (90_000, b"")
     assert section_packet[10] >> 1 & 31 == 16
+
+
+@pytest.mark.xfail(reason="PV1", strict=True, raises=AssertionError)
+def test_different_tables_at_two_successive_origins_have_different_versions():
+    chunks = [create_tables([(H264, VIDEO_PID), (AAC, audio_pid)]) + IDR_PICTURE for audio_pid in (0x101, 0x201)]
+    outputs = [join_payloads(segment_chunks([chunk], 0, TableVersions())) for chunk in chunks]
+    assert len({list_packets(output, PMT_PID)[0][10] for output in outputs}) == 2

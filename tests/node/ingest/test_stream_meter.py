@@ -8,6 +8,7 @@ import pytest
 from relaytree.model.records import MAX_FRAME_SIZE_BYTES
 from relaytree.model.sizing import compute_channel_load, compute_declared_descriptor, compute_required_kbps
 from relaytree.model.topology import Channel
+from relaytree.node.ingest.mpegts import NULL_PACKET, Segment
 from relaytree.node.ingest.stream_meter import StreamMeter
 
 CHANNEL = Channel("channel-1", origin=0, bitrate_kbps=4000, fps=30, keyframe_interval_s=2, keyframe_ratio=8)
@@ -142,3 +143,42 @@ def test_equal_frames_that_are_all_keyframes_keep_the_declared_descriptor(scale:
         arrival_time_s = index // 10 * 10 / channel.fps
         stream_meter.record_frame(round(scale * channel.frame_size_bytes), True, True, arrival_time_s)
         assert stream_meter.descriptor == compute_declared_descriptor(channel)
+
+
+def count_pictures_until_padded(count_packets) -> int | None:
+    """`count_packets` returns the other and the null packets of a picture. Each keyframe gets two tables."""
+    meter = StreamMeter(CHANNEL, DECLARED)
+    for index in range(3000):
+        is_keyframe, (other_count, null_count) = index % 30 == 0, count_packets()
+        payload = bytes(188 * (other_count + 2 * is_keyframe)) + NULL_PACKET * null_count
+        meter.announce_segment(Segment(payload, is_keyframe, True, True, False, index / 30, index / 30), index / 30)
+        if meter.is_padded:
+            return index + 1
+    return None
+
+
+@pytest.mark.parametrize("datagram_size", [4, 5, 7])
+def test_null_packets_that_fill_datagrams_are_no_constant_rate(datagram_size: int) -> None:
+    generator = random.Random(0)
+    assert count_pictures_until_padded(lambda: (count := generator.randint(20, 200), -count % datagram_size)) is None
+
+
+@pytest.mark.parametrize(("null_counts", "max_picture_count"), [([7], 1), ([1], 100), ([0, 1, 2, 5], 50)], ids=str)
+@pytest.mark.parametrize("seed", range(5))
+def test_few_null_packets_at_any_position_are_a_constant_rate(seed, null_counts, max_picture_count) -> None:
+    generator = random.Random(seed)
+    picture_count = count_pictures_until_padded(lambda: (generator.randint(20, 200), generator.choice(null_counts)))
+    assert picture_count <= max_picture_count
+
+
+@pytest.mark.parametrize("packet_count", range(60, 78))
+def test_periodic_stream_that_fills_its_datagrams_keeps_the_declared_descriptor(packet_count) -> None:
+    meter, fill_counts = StreamMeter(CHANNEL, DECLARED), []
+    for index in range(1200):
+        is_keyframe = index % 60 == 0
+        count = packet_count * (8 if is_keyframe else 1) + 2 * (index % 5 == 0)
+        fill_counts.append(-count % 7)
+        payload = bytes(188 * count) + NULL_PACKET * fill_counts[-1]
+        meter.announce_segment(Segment(payload, is_keyframe, True, True, False, index / 30, index / 30), index / 30)
+        meter.record_frame(len(payload), is_keyframe, True, index / 30)
+    assert any(fill_counts) and meter.descriptor == DECLARED

@@ -48,6 +48,8 @@ FOLLOWER_REBUILD_DELAY_S = 3.0
 SPECULATION_BACKOFF_S = 60.0
 # After a loss of epochs, running nodes keep their plans for up to this long until all others have reported.
 ALL_REPORTS_TIMEOUT_S = 2 * REPORT_INTERVAL_S
+# Each epoch permits a channel `1 << EPOCH_SHIFT` further frames, which last 9 hours at the highest frame rate.
+MAX_EPOCH_INTERVAL_S = 3600.0
 
 Lost = tuple[frozenset[int], frozenset[tuple[int, int]]]
 _Result = TypeVar("_Result")
@@ -379,17 +381,18 @@ class PlanningLoop:
                 await worker.call(WorkerState.create_first_plan, self._initial_topology)
             if not has_engine:
                 await self._start_engine(worker)
-            sent_lost = None
+            sent_lost, epoch_time_s = None, time.monotonic()
             while engine_run is self._engine_run:
                 self._has_input.clear()
                 speculative_nodes = self._select_speculative_nodes()
                 planned_lost = self._lost[0] | speculative_nodes, self._lost[1]
                 lost, sent_lost = None if planned_lost == sent_lost else planned_lost, planned_lost
+                is_epoch_due = time.monotonic() >= epoch_time_s + MAX_EPOCH_INTERVAL_S
                 inputs = PlanningInputs(
                     self._new_reports.take_batch(time.monotonic()),
                     lost,
                     self._origin_incarnations,
-                    bool(self._epoch_requests or engine_run.requests),
+                    bool(self._epoch_requests or engine_run.requests or is_epoch_due),
                     self._is_verdict_likely,
                     self.credentials,
                     partitioned_nodes=self.partitioned_nodes,
@@ -411,7 +414,7 @@ class PlanningLoop:
                     has_backlog = self._new_reports.has_waiting_reports
                     await self._wait_for_input(min(delay_s, TICK_INTERVAL_S) if has_backlog else delay_s)
                 elif engine_run is self._engine_run and await log.propose(epoch + 1, entry) is not None:
-                    epoch, clock.saved_offset_s = epoch + 1, lease_offset_s
+                    epoch, clock.saved_offset_s, epoch_time_s = epoch + 1, lease_offset_s, time.monotonic()
                     _resolve_requests(engine_run.included_requests, epoch)
                     if lost is not None:
                         _logger.info("lost_set_saved", epoch=epoch, node_count=len(lost[0]), step_s=round(step_s, 3))

@@ -15,11 +15,13 @@ from relaytree.node.ingest.channel_input import Role
 from relaytree.runtime.metrics import METRIC_PREFIX
 
 GetCounts = Callable[[], Mapping[str, int]]  # Totals by the names of `input_health`, and "bytes".
+TakeErrorTimes = Callable[[], tuple[float, float]]  # See `StreamHealth.take_error_times_s`.
 GetState = Callable[[int, Role], InputState | None]  # None: this node is no origin of the channel.
 
 _MIN_SAMPLE_INTERVAL_S = 0.9  # Each periodic report takes a sample, and the urgent ones between them do not.
 # An origin sends no report while nothing changes. So bitrates and counts alone change its report only this often.
 _REPORT_INTERVAL_S = 5.0
+_MAX_INCIDENT_DURATION_S = 1.0  # Errors that are certainly further apart are repeated.
 _BITRATE_SAMPLE_COUNT = 5
 _MESSAGE_RETENTION_S = 60.0
 _LABELS = "channel", "role"
@@ -35,19 +37,21 @@ class MonitoredInput:
         self.counts = Counter[str]()
         self._sources: dict[GetCounts, Mapping[str, int]] = {}  # With the counts that were added last.
         self._error_times_s: dict[str, float] = {}
-        self._errored_times_s = deque([-math.inf] * 2, maxlen=2)  # Of the latest samples with an error.
-        self._has_new_errors = False
+        self._error_timers: dict[GetCounts, TakeErrorTimes | None] = {}
+        self._first_error_times_s: list[float] = []  # For each recent sample, when its first error had occurred.
+        self._last_error_time_s = -math.inf  # The latest error is not older.
         self._byte_samples = deque([(time.monotonic(), 0)], maxlen=_BITRATE_SAMPLE_COUNT)
         self._rejection, self._rejection_time_s = "", -math.inf
 
     @contextmanager
-    def track_counts(self, get_counts: GetCounts) -> Iterator[None]:
-        self._sources[get_counts] = get_counts()
+    def track_counts(self, get_counts: GetCounts, take_error_times_s: TakeErrorTimes | None = None) -> Iterator[None]:
+        """Without `take_error_times_s`, an error may have occurred at any time between two samples."""
+        self._sources[get_counts], self._error_timers[get_counts] = get_counts(), take_error_times_s
         try:
             yield
         finally:
             self._add_counts(get_counts, time.monotonic())
-            del self._sources[get_counts]
+            del self._sources[get_counts], self._error_timers[get_counts]
 
     def record_rejection(self, message: str) -> None:
         self._rejection, self._rejection_time_s = message, time.monotonic()
@@ -55,9 +59,9 @@ class MonitoredInput:
     def take_sample(self, channel: int, role: Role, state: InputState, now_s: float) -> InputHealth:
         for get_counts in self._sources:
             self._add_counts(get_counts, now_s)
-        if self._has_new_errors:
-            self._errored_times_s.append(now_s)
-        self._has_new_errors, recent_time_s = False, now_s - RECENT_DURATION_S
+        recent_time_s = now_s - RECENT_DURATION_S
+        self._first_error_times_s = [time_s for time_s in self._first_error_times_s if time_s > recent_time_s]
+        error_span_s = self._last_error_time_s - min(self._first_error_times_s, default=math.inf)
         start_time_s, start_bytes = self._byte_samples[0]
         self._byte_samples.append((now_s, self.counts["bytes"]))
         bitrate_kbps = (self.counts["bytes"] - start_bytes) / 125 / max(now_s - start_time_s, _MIN_SAMPLE_INTERVAL_S)
@@ -68,7 +72,7 @@ class MonitoredInput:
             "failed" if state == "absent" and self.listener_error else state,
             None if state == "absent" else self.sender,
             tuple(name for name, time_s in self._error_times_s.items() if time_s > recent_time_s),
-            max(self._errored_times_s[0], self._error_times_s.get("pid_errors", -math.inf)) > recent_time_s,
+            error_span_s > _MAX_INCIDENT_DURATION_S or self._error_times_s.get("pid_errors", -math.inf) > recent_time_s,
             self.listener_error or (self._rejection if now_s < self._rejection_time_s + _MESSAGE_RETENTION_S else ""),
             0 if state == "absent" else round(bitrate_kbps),
             {name: count for name, count in self.counts.items() if name != "bytes"},
@@ -77,11 +81,18 @@ class MonitoredInput:
 
     def _add_counts(self, get_counts: GetCounts, now_s: float) -> None:
         previous_counts, counts = self._sources[get_counts], get_counts()
-        self._sources[get_counts] = counts
+        self._sources[get_counts], has_errors = counts, False
         for name, count in counts.items() - previous_counts.items():
             self.counts[name] += count - previous_counts[name]
             if name in ERROR_NAMES:
-                self._error_times_s[name], self._has_new_errors = now_s, True
+                self._error_times_s[name], has_errors = now_s, True
+        if has_errors:
+            take_error_times_s = self._error_timers[get_counts]
+            first_time_s, last_time_s = take_error_times_s() if take_error_times_s else (math.inf, -math.inf)
+            if first_time_s == math.inf:
+                first_time_s, last_time_s = now_s, self._byte_samples[-1][0]
+            self._first_error_times_s.append(first_time_s)
+            self._last_error_time_s = max(self._last_error_time_s, last_time_s)
 
 
 class InputMonitor:

@@ -1,6 +1,6 @@
 """Cutting an MPEG transport stream (ISO/IEC 13818-1) into frames (sans-I/O).
 
-A frame is a run of whole packets. A new one starts at each PES packet of the reference stream; see `mpegts_programs`.
+A frame is a run of whole packets. A new one starts at each picture of the reference stream; see `mpegts_programs`.
 A keyframe starts with the PAT and the PMT, so a player can begin at any keyframe. They are repeated if the source did
 not send them there, and so are its parameter sets; continuity counters are renumbered accordingly. Each video's
 pictures before its first keyframe are discarded, because the viewers of a previous publisher would decode them against
@@ -16,6 +16,7 @@ from typing import Any
 import msgspec
 
 from relaytree.node.ingest.mpegts_health import StreamHealth, check_packets
+from relaytree.node.ingest.mpegts_keyframes import PictureHeaders
 from relaytree.node.ingest.mpegts_packets import (
     PACKET_SIZE,
     TICKS_PER_S,
@@ -48,6 +49,8 @@ _AUDIO_KEYFRAME_INTERVAL_S = 1.0
 _MAX_MOTION_INTERVAL_S = 0.25
 # The `ProgramMap` sees a picture at least this often, so the chunks that bypass it look like no outage.
 _MAX_STEADY_DURATION_S = 1.0
+# The units before a picture's first slice wait this long for it, and so do the packets of other streams behind them.
+_SLICE_TIMEOUT_S = 0.1
 
 
 class Segment(msgspec.Struct, frozen=True, gc=False):
@@ -72,6 +75,7 @@ class TransportStreamSegmenter:
         self._reader, self._programs = PacketReader(), ProgramMap(versions or TableVersions())
         self._is_table_pid = _encode_pid_set(self._programs.tables)
         self._unclassified_packets = b""  # From the start of a picture whose headers are incomplete.
+        self._slice_deadline_s = math.inf  # For that picture.
         self._parts: list[bytes] = []  # Of the open segment.
         self._size_bytes = 0
         self._is_keyframe = self._is_picture_start = self._has_started = False
@@ -122,11 +126,13 @@ class TransportStreamSegmenter:
         self._segments = []
         if self._unclassified_packets:
             self._parse_packets(self._unclassified_packets, self._get_time_s(), can_wait=False)
-        self._emit_segment()
+        if self._has_started or not self._is_awaiting_tables():
+            self._emit_segment()
         return self._segments
 
     def close_stream(self) -> list[Segment]:
         self._reader.check_end()
+        self._slice_deadline_s = self._table_deadline_s = -math.inf
         return self.close_segment()
 
     def _allow_steady_chunks(self, video: Stream) -> None:
@@ -194,7 +200,7 @@ class TransportStreamSegmenter:
                     start = offset + PACKET_SIZE
             elif (stream := programs.streams.get(pid)) and not packet[1] & 0x40:  # payload_unit_start_indicator
                 stream.detector.handle_continuation(packet)
-            elif stream and stream in programs.media_streams:
+            elif stream and stream in programs.media_streams and not stream.detector.skip_pes_packet():
                 programs.record_unit_start(stream, packet, now_s)
                 is_reference, is_video = stream is programs.select_reference_stream(now_s), stream.is_video
                 is_starting = is_video and not self._has_keyframe_by_pid.get(pid)
@@ -205,16 +211,21 @@ class TransportStreamSegmenter:
                     is_due = now_s >= self._keyframe_time_s + _AUDIO_KEYFRAME_INTERVAL_S
                     self._start_picture(stream, decoding_time, is_due or bool(self._find_source_tables(stream)), now_s)
                 elif is_reference or is_starting:
-                    headers, is_incomplete = stream.detector.read_headers(packets, offset)
-                    if is_incomplete and can_wait:
-                        break
-                    is_keyframe = stream.detector.classify_picture(packet, headers, now_s)
-                    if is_reference:
-                        self._start_picture(stream, decoding_time, is_keyframe, now_s)
-                        if is_keyframe:
-                            packets = self._complete_keyframe(stream, packets, offset, headers)
-                    if is_starting:
-                        self._record_first_pictures(pid, is_keyframe)
+                    headers = stream.detector.read_headers(packets, offset)
+                    if headers.is_incomplete:
+                        self._slice_deadline_s = min(self._slice_deadline_s, now_s + _SLICE_TIMEOUT_S)
+                        if can_wait or (now_s < self._slice_deadline_s and headers.is_slice_due):
+                            break
+                    self._slice_deadline_s = math.inf
+                    stream.detector.accept_headers(headers)
+                    if not headers.is_continuation:
+                        is_keyframe = stream.detector.classify_picture(packet, headers.data, now_s)
+                        if is_reference:
+                            self._start_picture(stream, decoding_time, is_keyframe, now_s)
+                            if is_keyframe:
+                                packets = self._complete_keyframe(stream, packets, offset, headers)
+                        if is_starting:
+                            self._record_first_pictures(pid, is_keyframe)
             if clock_reference != NO_TIME and pid == self._clock_pid:
                 self._clock_reference_s = clock_reference / TICKS_PER_S
             offset += PACKET_SIZE
@@ -265,7 +276,7 @@ class TransportStreamSegmenter:
             return False
         return self._reference.pid in list_payload_pids(b"".join(self._parts))
 
-    def _complete_keyframe(self, stream: Stream, packets: bytes, offset: int, headers: bytes) -> bytes:
+    def _complete_keyframe(self, stream: Stream, packets: bytes, offset: int, headers: PictureHeaders) -> bytes:
         output = stream.detector.complete_keyframe(packets, offset, headers)
         if inserted_count := (len(output) - len(packets)) // PACKET_SIZE:
             self._inserted_counts[stream.pid] = self._inserted_counts.get(stream.pid, 0) + inserted_count
@@ -334,7 +345,11 @@ class TransportStreamSegmenter:
     def _may_be_video(self, pid: int) -> bool:
         if pid in self._programs.streams:
             return self._is_awaiting_keyframe(pid)
-        return pid in _STREAM_PIDS and pid not in self._programs.tables and self._get_time_s() < self._table_deadline_s
+        return pid in _STREAM_PIDS and pid not in self._programs.tables and self._is_awaiting_tables()
+
+    def _is_awaiting_tables(self) -> bool:
+        """Return whether a table that is still due may list further video."""
+        return not self._programs.is_complete and self._get_time_s() < self._table_deadline_s
 
 
 def _remove_packets(payload: bytes, is_removed: Callable[[int], bool]) -> bytes:

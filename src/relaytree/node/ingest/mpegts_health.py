@@ -3,6 +3,7 @@
 Repetition intervals are measured on the stream's own clock, so a stall or a backlog of the sender is no table error.
 """
 
+import math
 from collections.abc import Iterable
 from typing import Any
 
@@ -30,6 +31,9 @@ _STATE = np.dtype(
         *((name, np.int64) for name in (*_COUNT_NAMES, "clock_pid", "clock_reference", "watched_count")),
         ("arrival_time_s", np.float64),
         ("clock_age_s", np.float64),  # Since the latest PCR, without stalls.
+        ("first_error_time_s", np.float64),  # This and the next are the result of `take_error_times_s`.
+        ("last_error_time_s", np.float64),
+        ("packet_times_s", np.float64, NULL_PID + 1),  # The arrival of each PID's latest payload.
         ("absences_s", np.float64, _MAX_WATCHED_COUNT),
         ("watched_pids", np.int16, _MAX_WATCHED_COUNT),
         ("entries", np.uint8, NULL_PID + 1),
@@ -80,10 +84,17 @@ def _check_table_packet(state: Any, packets: Any, start: int, pid: int) -> bool:
 
 
 @compile_function
+def _record_error(state: Any, earliest_time_s: float, now_s: float) -> None:
+    state.first_error_time_s = min(state.first_error_time_s, now_s)
+    state.last_error_time_s = max(state.last_error_time_s, earliest_time_s)
+
+
+@compile_function
 def count_errors(state_bytes: Any, packets: Any, now_s: float) -> None:
     """`state_bytes` is `StreamHealth.state_bytes`. Each of the stream's packets must pass once, in order."""
     state = view_memory(get_array_address(state_bytes), 1, _STATE)[0]
-    entries = state.entries
+    entries, times_s = state.entries, state.packet_times_s
+    other_error_count = state.pat_errors + state.pmt_errors + state.pid_errors
     for start in range(0, len(packets) - PACKET_SIZE + 1, PACKET_SIZE):
         pid, flags = (packets[start + 1] & 0x1F) << 8 | packets[start + 2], packets[start + 3]
         if pid == NULL_PID:
@@ -98,7 +109,10 @@ def count_errors(state_bytes: Any, packets: Any, now_s: float) -> None:
         entry, step = entries[pid], (flags - entries[pid]) & 0x0F
         is_duplicate = entry & _HAS_COUNTER != 0 and step == 0
         # A packet may be sent twice, but not three times (ISO/IEC 13818-1, 2.4.3.3).
-        state.continuity_errors += entry & _HAS_COUNTER != 0 and step != 1 and (step > 0 or entry & _IS_DUPLICATE != 0)
+        if entry & _HAS_COUNTER and step != 1 and (step or entry & _IS_DUPLICATE):
+            state.continuity_errors += 1
+            _record_error(state, times_s[pid], now_s)  # A PID with rare packets shows a loss seconds later.
+        times_s[pid] = now_s
         if not entry & _IS_TABLE or _check_table_packet(state, packets, start, pid):
             entry |= _HAS_OCCURRED
         entries[pid] = entry & (_IS_TABLE | _HAS_OCCURRED) | _HAS_COUNTER | is_duplicate * _IS_DUPLICATE | flags & 0x0F
@@ -108,6 +122,8 @@ def count_errors(state_bytes: Any, packets: Any, now_s: float) -> None:
     if state.clock_age_s > _MAX_CLOCK_STEP_S:
         state.clock_pid = NULL_PID
         _advance_clock(state, step_s)
+    if state.pat_errors + state.pmt_errors + state.pid_errors > other_error_count:
+        _record_error(state, now_s, now_s)
 
 
 @compile_kernel("void(uint8[::1], Buffer(uint8, 1, 'C', readonly=True), float64)")
@@ -123,6 +139,7 @@ class StreamHealth:
         self._state = self.state_bytes.view(_STATE)[0]
         self._state["clock_pid"] = NULL_PID
         self.watch_pids([0], [])
+        self.take_error_times_s()
 
     def watch_pids(self, table_pids: Iterable[int], stream_pids: Iterable[int]) -> None:
         """Expect the PAT and the PMTs on `table_pids`, and video or audio on `stream_pids`."""
@@ -134,6 +151,13 @@ class StreamHealth:
         state["absences_s"][: len(pids)] = [absences_s.get(pid, 0.0) for pid in pids]
         state["entries"] &= 0xFF ^ _IS_TABLE
         state["entries"][tables] |= _IS_TABLE
+
+    def take_error_times_s(self) -> tuple[float, float]:
+        """Bound the errors since the previous call: the first occurred by the first time, the last after the second."""
+        state = self._state
+        times_s = float(state["first_error_time_s"]), float(state["last_error_time_s"])
+        state["first_error_time_s"], state["last_error_time_s"] = math.inf, -math.inf
+        return times_s
 
     def get_counts(self) -> dict[str, int]:
         return dict(zip(_COUNT_NAMES, self.state_bytes.view(np.int64)[: len(_COUNT_NAMES)].tolist(), strict=True))

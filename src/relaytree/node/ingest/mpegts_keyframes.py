@@ -38,6 +38,19 @@ class _Syntax(NamedTuple):
     parameter_sets: list[re.Pattern[bytes]]  # The whole units of each type.
     random_access: re.Pattern[bytes]  # `parameters`, `refresh` or one of `parameter_sets`. Most pictures have none.
     unit_kinds: bytes  # For `scan_steady_chunk`.
+    later_slice: re.Pattern[bytes]  # A slice that is not the first of its picture.
+    trailer: re.Pattern[bytes]  # A unit after a picture's last slice, such as filler data.
+
+
+class PictureHeaders(NamedTuple):
+    """The readable start of a PES packet. A muxer may give each unit its own, so `data` can span several."""
+
+    data: bytes  # Without the headers of the later PES packets.
+    first_size: int  # Of the part of `data` from the first PES packet.
+    later_count: int = 0  # The later PES packets that `data` spans.
+    is_continuation: bool = False  # These PES packets belong to the previous picture.
+    is_incomplete: bool = False  # Further packets could add to `data`.
+    is_slice_due: bool = False  # `data` has units that precede a picture's first slice, but not that slice.
 
 
 _NEVER = rb"(?!)"
@@ -48,6 +61,8 @@ def _compile_syntax(
     delimiter: bytes = _NEVER,
     parameter_sets: tuple[bytes, ...] = (),
     unit_end: bytes = b"",
+    later_slice: bytes = _NEVER,
+    trailer: bytes = _NEVER,
     is_type_in_first_byte: bool = False,
 ) -> _Syntax:
     """A parameter set lasts until a start code prefix that `unit_end` follows."""
@@ -65,7 +80,10 @@ def _compile_syntax(
     random_access = compile_unit(b"|".join((patterns[0], patterns[2], *parameter_sets)))
     delimiter_unit = compile_unit(delimiter, prefix=rb"\x00*")
     unit_kinds = bytes(classify_unit(bytes([0, 0, 1, first_byte, 0, 0])) for first_byte in range(256))
-    return _Syntax(parameters, picture, refresh, recovery, delimiter_unit, units, random_access, unit_kinds)
+    continuations = compile_unit(later_slice), compile_unit(trailer, prefix=rb"\x00*")
+    return _Syntax(
+        parameters, picture, refresh, recovery, delimiter_unit, units, random_access, unit_kinds, *continuations
+    )
 
 
 _UNKNOWN_SYNTAX = _compile_syntax(*[_NEVER] * 4)
@@ -99,16 +117,20 @@ _SYNTAX_BY_CODEC = {
         rb"[\x21\x41\x61][\x88\xb0-\xbf]|\x06\x06",
         delimiter=rb"\x09.",
         parameter_sets=(rb"[\x27\x47\x67]", rb"[\x28\x48\x68]"),
+        later_slice=rb".[\x00-\x7f]",  # first_mb_in_slice
+        trailer=rb"[\x0a-\x0c]",
         is_type_in_first_byte=True,
     ),
     # H.265
     0x24: _compile_syntax(
         rb"[\x40\x42]",
-        rb"[\x00-\x2b]",
+        rb"[\x00-\x2b]..",
         rb"[\x20-\x2b]",
         rb"\x4e\x01\x06",
         delimiter=rb"\x46..",
         parameter_sets=(rb"\x40", rb"\x42", rb"\x44"),
+        later_slice=rb"..[\x00-\x7f]",  # first_slice_segment_in_pic_flag
+        trailer=rb"[\x48\x4a\x4c\x50]",
         is_type_in_first_byte=True,
     ),
     # H.266
@@ -144,27 +166,54 @@ class KeyframeDetector:
         self._is_in_keyframe = self._is_announced = False
         self._had_indicator = True  # Of the previous picture.
         self._is_indicator_constant = False
+        self._later_count = 0  # The PES packets that are still to come of those that `accept_headers` has taken.
+        self._has_divided_pictures = False  # A picture has had several PES packets.
 
-    def read_headers(self, packets: bytes, offset: int) -> tuple[bytes, bool]:
-        """Return the readable start of the PES packet at `offset`, and whether more of `packets` could add to it."""
-        if self._syntax is None:
-            return b"", False
-        start, headers = offset, b""
-        while True:
+    def read_headers(self, packets: bytes, offset: int) -> PictureHeaders:
+        """Read from the PES packet at `offset` up to the first slice."""
+        if (syntax := self._syntax) is None:
+            return PictureHeaders(b"", 0)
+        start, data, first_size, later_count = offset, b"", _MAX_HEADER_BYTES + PACKET_SIZE, 0
+        is_incomplete = False
+        while not packets[start + 3] & 0xC0:  # transport_scrambling_control
             packet = packets[start : start + PACKET_SIZE]
-            if packet[3] & 0xC0 or (start > offset and is_unit_start(packet)):  # transport_scrambling_control
-                return headers, False
-            headers += get_payload(packet)
-            if len(headers) > 6 and headers[6] & 0x30:  # PES_scrambling_control
-                return b"", False
-            if self._syntax.picture.search(headers) or len(headers) > _MAX_HEADER_BYTES:
-                return headers, False
+            payload = get_payload(packet)
+            if start > offset and is_unit_start(packet):
+                payload = payload[_get_pes_header_size(payload) :]
+                if not _can_precede_slice(syntax, data) or syntax.delimiter.match(payload):
+                    break
+                first_size, later_count = min(first_size, len(data)), later_count + 1
+            data += payload
+            if len(data) > 6 and data[6] & 0x30:  # PES_scrambling_control
+                return PictureHeaders(b"", 0)
+            if picture := syntax.picture.search(data):
+                is_later = syntax.later_slice.match(data, picture.start()) is not None
+                is_later = is_later and not syntax.delimiter.match(data, _get_pes_header_size(data))
+                return PictureHeaders(data, first_size, later_count, is_continuation=is_later)
+            if len(data) > _MAX_HEADER_BYTES:
+                break
             end = min(offset + _MAX_LOOKAHEAD_BYTES, len(packets))
             start += PACKET_SIZE
             while start < end and read_pid(packets, start + 1) != read_pid(packet):
                 start += PACKET_SIZE
             if start == end:
-                return headers, end < offset + _MAX_LOOKAHEAD_BYTES
+                is_incomplete = end < offset + _MAX_LOOKAHEAD_BYTES
+                break
+        is_trailer = syntax.trailer.match(data, _get_pes_header_size(data)) is not None
+        return PictureHeaders(
+            data, first_size, later_count, is_trailer, is_incomplete, _can_precede_slice(syntax, data)
+        )
+
+    def accept_headers(self, headers: PictureHeaders) -> None:
+        """The caller advances beyond the first PES packet of `headers`."""
+        self._later_count = headers.later_count
+        self._has_divided_pictures |= headers.is_continuation or headers.later_count > 0
+
+    def skip_pes_packet(self) -> bool:
+        """Return whether the PES packet that now starts is among those of the accepted headers."""
+        is_skipped = self._later_count > 0
+        self._later_count -= is_skipped
+        return is_skipped
 
     def handle_continuation(self, packet: bytes) -> None:
         if has_random_access_indicator(packet):
@@ -172,7 +221,7 @@ class KeyframeDetector:
             self._is_announced = not (self._is_in_keyframe and packet[3] & 0x10)
 
     def classify_picture(self, first_packet: bytes, headers: bytes, now_s: float) -> bool:
-        """Return whether the PES packet is a keyframe. `headers` is from `read_headers`."""
+        """Return whether the PES packet is a keyframe. `headers` is `PictureHeaders.data`."""
         syntax = self._syntax or _UNKNOWN_SYNTAX
         has_indicator = self._is_announced or has_random_access_indicator(first_packet)
         has_parameters = is_refresh = False
@@ -203,6 +252,7 @@ class KeyframeDetector:
     def get_plain_picture_rule(self) -> tuple[bytes, float]:
         """Return the `unit_kinds` of pictures that are no keyframes and change no state, and until when that holds."""
         is_settled = self.has_had_parameters and not (self._had_indicator or self._is_announced or self._is_in_keyframe)
+        is_settled &= not self._has_divided_pictures
         end_time_s = self._keyframe_time_s + MAX_KEYFRAME_INTERVAL_S if is_settled else -math.inf
         return (self._syntax or _UNKNOWN_SYNTAX).unit_kinds, end_time_s
 
@@ -214,10 +264,23 @@ class KeyframeDetector:
                 "header; expected one with the first keyframe"
             )
 
-    def complete_keyframe(self, packets: bytes, offset: int, headers: bytes) -> bytes:
+    def complete_keyframe(self, packets: bytes, offset: int, headers: PictureHeaders) -> bytes:
         """Return `packets` with the parameter sets that the keyframe at `offset` lacks; see `insert_parameter_sets`."""
-        if self._syntax is None or not self._syntax.picture.search(headers, _MIN_PES_HEADER_BYTES):
+        if self._syntax is None or not self._syntax.picture.search(headers.data, _MIN_PES_HEADER_BYTES):
             return packets
-        if not (data := self._parameter_sets.get_missing_data(headers)):
+        if not (data := self._parameter_sets.get_missing_data(headers.data)):
             return packets
-        return packets[:offset] + insert_parameter_sets(packets[offset:], headers, self._syntax.delimiter, data)
+        first_data = headers.data[: headers.first_size]
+        return packets[:offset] + insert_parameter_sets(packets[offset:], first_data, self._syntax.delimiter, data)
+
+
+def _can_precede_slice(syntax: _Syntax, data: bytes) -> bool:
+    """Return whether the PES packet that `data` starts with has a length or a timestamp, and a leading unit."""
+    if len(data) <= _MIN_PES_HEADER_BYTES or not (data[4] or data[5] or data[7] & 0x80):
+        return False
+    position = _get_pes_header_size(data)
+    return data.find(b"\0\0\1", position) >= 0 and not syntax.trailer.match(data, position)
+
+
+def _get_pes_header_size(data: bytes) -> int:
+    return _MIN_PES_HEADER_BYTES + int.from_bytes(data[_MIN_PES_HEADER_BYTES - 1 : _MIN_PES_HEADER_BYTES])

@@ -43,6 +43,7 @@ class ProgramMap:
         self.streams: dict[int, Stream] = {}  # By PID.
         # Those that can be the reference stream: by kind, and then in the order of the tables.
         self.media_streams: list[Stream] = []
+        self.is_complete = False  # The PAT and all of its PMTs have arrived.
         self._versions = versions
         self._pmt_pids: dict[bytes, int] = {}  # By program_number.
         self._pmt_deadline_s: float | None = None  # None if every listed PMT has arrived.
@@ -118,7 +119,7 @@ class ProgramMap:
                     kind = previous.kind if kind is _UNKNOWN else kind
                 streams.setdefault(pid, Stream(pid, codec, kind, pmt_pid, program_number, detector, expiry_s))
                 offset = end
-        self.streams = streams
+        self.streams, self.is_complete = streams, is_complete
         self._sort_streams()
         if is_complete:
             self._pmt_deadline_s = None

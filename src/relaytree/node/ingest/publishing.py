@@ -199,7 +199,10 @@ class PublishingService:
         publication.first_frame_callback = partial(self._start_publication, channel, role)
         monitored, resources = self.monitor.get_input(channel, role), ExitStack()
         publication.protocol, publication.address = sender.protocol, sender.address
-        resources.enter_context(monitored.track_counts(partial(_get_counts, publication, segmenter)))
+        take_error_times_s = None if segmenter is None else segmenter.health.take_error_times_s
+        resources.enter_context(
+            monitored.track_counts(partial(_get_counts, publication, segmenter), take_error_times_s)
+        )
         if sender.token is not None:
             resources.callback(start_task(self._check_token(sender.token, publication.abort)).cancel)
         try:

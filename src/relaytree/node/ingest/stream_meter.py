@@ -17,7 +17,35 @@ _PADDED_RATE_MARGIN = 1.03
 _PADDED_BURST_FRAME_COUNT = 3.0  # Replaces `keyframe_ratio`, and is added again after each restart.
 # A padded stream starts at the rate of the channel's previous one, unless it is this much lower after this long.
 _INHERITED_RATE_FACTOR, _INHERITED_RATE_TIMEOUT_S = 0.9, 10.0
-_NULL_PACKET_PREFIX, _LAST_PACKET_OFFSET = NULL_PACKET[:3], -len(NULL_PACKET)
+_NULL_PACKET_PREFIX, _PACKET_SIZE = NULL_PACKET[:3], len(NULL_PACKET)
+_DATAGRAM_PACKET_COUNT = 7  # Fewer null packets can fill a datagram.
+_MIN_UNALIGNED_COUNT = 8  # Inserted tables give two.
+_FILL_PICTURE_COUNT = 32  # The null packets of a picture count as spread over this many.
+
+
+class _PaddingDetector:
+    """Tells the null packets of a constant rate from those that fill datagrams, which end at multiples of one size."""
+
+    __slots__ = "_distance", "_previous_distance", "_unaligned_count", "fill_bytes"
+
+    def __init__(self) -> None:
+        self._distance = self._previous_distance = 0  # In packets, between the segments that end with a null packet.
+        self._unaligned_count = 0  # Of those segments, less the aligned ones.
+        self.fill_bytes = 0  # The null packets at the end of the latest segment.
+
+    def detect_constant_rate(self, payload: bytes) -> bool:
+        """A multiplexer pads until the next picture is due, so the padding is at the end of a segment's `payload`."""
+        self._distance, self.fill_bytes = self._distance + len(payload) // _PACKET_SIZE, 0
+        if not payload.startswith(_NULL_PACKET_PREFIX, -_PACKET_SIZE):
+            return False
+        null_count, max_count = 1, min(_DATAGRAM_PACKET_COUNT, len(payload) // _PACKET_SIZE)
+        while null_count < max_count and payload.startswith(_NULL_PACKET_PREFIX, -(null_count + 1) * _PACKET_SIZE):
+            null_count += 1
+        self.fill_bytes = null_count * _PACKET_SIZE
+        is_aligned = math.gcd(self._distance, self._previous_distance) > null_count
+        self._unaligned_count = max(self._unaligned_count + (-1 if is_aligned else 1), 0)
+        self._distance, self._previous_distance = 0, self._distance
+        return null_count == _DATAGRAM_PACKET_COUNT or self._unaligned_count >= _MIN_UNALIGNED_COUNT
 
 
 class InitialDescriptors:
@@ -38,15 +66,17 @@ class StreamMeter:
     """`descriptor` is the one that the stream requires; it starts as the plan's."""
 
     __slots__ = (
-        "_address", "_channel", "_clock_reference_s", "_declared", "_decoding_time_s", "_is_audio", "_planned",
-        "_rate_check_time_s", "_restart_count", "_states", "descriptor", "is_padded",
+        "_address", "_channel", "_clock_reference_s", "_declared", "_decoding_time_s", "_is_audio", "_padding",
+        "_planned", "_rate_check_time_s", "_restart_count", "_size_correction_bytes", "_states",
+        "_unmeasured_bytes", "descriptor", "is_padded",
     )  # fmt: skip
 
     def __init__(self, channel: Channel, descriptor: Descriptor) -> None:
         self.descriptor = self._planned = descriptor
         self._declared, self._rate_check_time_s = compute_declared_descriptor(channel), math.inf
         self.is_padded = self._is_audio = False
-        self._channel, self._restart_count = channel, 0
+        self._channel, self._restart_count, self._padding = channel, 0, _PaddingDetector()
+        self._size_correction_bytes = self._unmeasured_bytes = 0  # Of the next frame, and of earlier null packets.
         self._states = stream_time.create_states(channel)
         self._states["meter"] = meter.create_meter(channel, descriptor)
         self._states["minimum_meter"] = meter.create_minimum_meter(channel, descriptor)
@@ -63,12 +93,18 @@ class StreamMeter:
         self._is_audio = segment.is_audio
         self._decoding_time_s = math.nan if segment.decoding_time_s is None else segment.decoding_time_s
         self._clock_reference_s = math.nan if segment.clock_reference_s is None else segment.clock_reference_s
-        # A multiplexer pads until the next picture is due, so the padding is at the end of a segment.
-        if not self.is_padded and segment.payload.startswith(_NULL_PACKET_PREFIX, _LAST_PACKET_OFFSET):
+        self._size_correction_bytes = 0
+        if self.is_padded:
+            return
+        if self._padding.detect_constant_rate(segment.payload):
             self.record_padding(now_s - self._states["backlog_s"].item())
+        elif self._padding.fill_bytes or self._unmeasured_bytes:  # Whole datagrams would make equal pictures differ.
+            spread_bytes = math.ceil(self._unmeasured_bytes / _FILL_PICTURE_COUNT) * segment.is_picture_start
+            self._size_correction_bytes = spread_bytes - self._padding.fill_bytes
+            self._unmeasured_bytes -= self._size_correction_bytes
 
     def record_padding(self, now_s: float) -> None:
-        """The stream has MPEG-TS null packets, so its rate is constant however its pictures vary."""
+        """MPEG-TS null packets make the stream's rate constant, however its pictures vary."""
         self.is_padded, self._states["padded_start_s"] = True, now_s + stream_time.CATCH_UP_DURATION_S
         if self._planned.deviation_kbps or self._planned == self._declared:
             self._restart_meter(self._compute_padded_descriptor(0.0))
@@ -80,7 +116,7 @@ class StreamMeter:
         """Measure a frame once its picture is complete."""
         flags = stream_time.record_frame(
             self._address,
-            payload_size_bytes,
+            payload_size_bytes + self._size_correction_bytes,
             is_keyframe,
             is_picture_start,
             self._is_audio,

@@ -44,6 +44,7 @@ def _declare_function(library: ctypes.CDLL, name: str, signature: Any) -> Any:
 clock_gettime = _declare_function(libc, "clock_gettime", _int(_int, _word))
 epoll_wait = _declare_function(libc, "epoll_wait", _int(_int, _word, _int, _int))
 errno_location = _declare_function(libc, "__errno_location", types.CPointer(_int)())  # type: ignore[no-untyped-call]
+getsockopt = _declare_function(libc, "getsockopt", _int(_int, _int, _int, _word, _word))
 memmove = _declare_function(libc, "memmove", _word(_word, _word, _word))
 pthread_mutex_lock = _declare_function(libc, "pthread_mutex_lock", _int(_word))
 pthread_mutex_unlock = _declare_function(libc, "pthread_mutex_unlock", _int(_word))

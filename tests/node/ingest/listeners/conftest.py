@@ -38,8 +38,13 @@ class Origin:
 
 
 @pytest.fixture
-async def origin(tmp_path, monkeypatch):
+def requires_encryption():
+    return True
+
+
+@pytest.fixture
+async def origin(tmp_path, monkeypatch, requires_encryption):
     monkeypatch.setattr(fake_data_plane, "_BUFFERED_FRAME_COUNT", 1 << 30)
     async with serve_fake_node(FakeDataPlane("origin-1", child=FakeDataPlane("edge-1"))) as node:
-        node.api.open_inputs(tmp_path, requires_encryption=True)
+        node.api.open_inputs(tmp_path, requires_encryption)
         yield Origin(node)

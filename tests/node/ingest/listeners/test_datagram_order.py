@@ -11,7 +11,8 @@ from relaytree.node.ingest.listeners.datagram_order import DatagramOrder
 from relaytree.node.ingest.listeners.datagram_reader import DatagramReader, SocketInput
 from relaytree.node.ingest.listeners.picture_buffer import PictureBuffer
 from relaytree.node.ingest.mpegts import NULL_PACKET
-from tests.support.headends import split_datagrams
+from relaytree.node.ingest.mpegts_packets import read_pid, split_packets
+from tests.support.headends import set_counter, split_datagrams
 
 VIDEO_PID, AUDIO_PID, PMT_PID = 0x147, 0x101, 0x1000
 FILLER = b"\xff" * 184
@@ -161,3 +162,59 @@ def test_jump_of_rtp_numbers_after_a_silence_discards_nothing(step, expected_cou
 def test_late_datagram_with_the_counters_of_a_later_one_is_repaired():
     datagrams = create_video_datagrams([7, 7, 7, 2, 7, 7])
     assert read_datagrams([datagrams[index] for index in (0, 2, 3, 4, 1, 5)])[0] == b"".join(datagrams)
+
+
+def create_picture_datagrams(generator):
+    """Like ffmpeg with pkt_size=1316, end a datagram with each picture."""
+    packets = [packet for _ in range(12) for packet in create_packets(generator, filler_share=0) if packet[3] & 0x10]
+    counters, datagrams = Counter(), []
+    for packet in (packet for packet in packets if packet != NULL_PACKET):
+        if not datagrams or len(datagrams[-1]) == 1316 or packet[1:3] == (0x4000 | VIDEO_PID).to_bytes(2):
+            datagrams.append(b"")
+        counters[read_pid(packet)] += 1
+        datagrams[-1] += set_counter(packet, counters[read_pid(packet)])
+    return datagrams
+
+
+def is_continuous(datagrams):
+    counters = {}
+    for packet in split_packets(b"".join(datagrams)):
+        if (packet[3] - counters.get(read_pid(packet), packet[3] - 1)) % 16 != 1:
+            return False
+        counters[read_pid(packet)] = packet[3]
+    return True
+
+
+def has_other_valid_order(previous_datagrams, datagrams, next_datagrams):
+    """Search all orders of `datagrams` for another stream that has the same surroundings and no continuity error."""
+
+    def search_orders(ordered, remaining):
+        if not is_continuous([*previous_datagrams, *ordered, *([] if remaining else next_datagrams)]):
+            return False
+        if not remaining:
+            return group_by_pid(b"".join(ordered)) != group_by_pid(b"".join(datagrams))
+        return any(search_orders([*ordered, each], [item for item in remaining if item != each]) for each in remaining)
+
+    return search_orders([], datagrams)
+
+
+@pytest.mark.parametrize("seed", range(3))
+def test_datagram_that_is_2_to_4_positions_late_is_repaired_unless_two_orders_are_valid(seed):
+    """No receiver can repair the others: the same arrivals are the other valid stream with displaced datagrams."""
+    datagrams, repaired_count = create_picture_datagrams(random.Random(seed)), 0
+    indexes = range(40, len(datagrams) - 40, 20)
+    for index, distance in zip(indexes, itertools.cycle([2, 3, 4])):
+        sent = datagrams[index - 30 : index + 20]
+        positions = [*range(30), *range(31, 31 + distance), 30, *range(31 + distance, 50)]
+        headers = (b"\x80\x21" + position.to_bytes(2) + bytes(8) for position in positions)
+        arrivals = [sent[position] for position in positions]
+        rtp_result = read_datagrams(list(map(bytes.__add__, headers, arrivals)), is_rtp=True)
+        assert rtp_result == (b"".join(sent), {"reordered_datagrams": 1})
+        output, counts = read_datagrams(arrivals)
+        if group_by_pid(output) == group_by_pid(b"".join(sent)):
+            assert "lost_datagrams" not in counts
+            repaired_count += 1
+        else:
+            assert has_other_valid_order(sent[:30], sent[30:42], sent[42:]), index
+            assert output == b"".join(arrivals) and counts.get("lost_datagrams"), index
+    assert repaired_count > 0.9 * len(indexes) > 100

@@ -10,6 +10,7 @@ import aiohttp
 import pytest
 
 from relaytree.model.addresses import split_address
+from relaytree.node.ingest.listeners import udp_sockets
 from relaytree.node.ingest.listeners.datagram_reader import SENDER_TIMEOUT_S
 from relaytree.node.ingest.listeners.udp import REJECTION_PAUSE_S
 from tests.support.headends import allocate_udp_address, create_pictures, open_sender, send_datagrams, split_datagrams
@@ -214,3 +215,18 @@ async def test_changed_url_moves_the_listener_and_an_occupied_port_is_reported(o
     with open_sender(new_address) as sender:
         await send_datagrams(sender, split_datagrams(STREAM))
     await origin.wait_for_output(STREAM)
+
+
+@both_protocols
+async def test_keyframe_that_overflows_the_default_buffer_is_an_error(origin, address, protocol, monkeypatch):
+    monkeypatch.setattr(udp_sockets, "RECEIVE_BUFFER_BYTES", 212_992)  # The default of net.core.rmem_max.
+    origin.set_input_url(f"{protocol}://{address}")
+    datagrams = split_datagrams(b"".join(create_pictures(2, packet_count=7 * 20)) + STREAM * 4, protocol)
+    with open_sender(address) as sender:
+        await send_datagrams(sender, datagrams[:40])
+        await wait_until(origin.get_output)
+        for datagram in datagrams[40:]:
+            sender.send(datagram)
+        health = await origin.wait_for_health(lambda health: health.counts.keys() - {"stalls", "continuity_errors"})
+    assert health.counts["overflow_datagrams"] > 100 and "rejected_datagrams" not in health.counts
+    assert "overflow_datagrams" in health.recent_errors

@@ -166,7 +166,8 @@ def _release_plain(order: Any, buffer: Any, is_due: bool, now_s: float) -> None:
     while order.held_count:
         held, index = _get_held(order), 0
         if not continuity.is_continuation(state, state.markers, held[0].data[: held[0].size]):
-            order_count = continuity.search_order(state, held, is_due) if continuity.find_gaps(state, held) else 2
+            is_disordered = continuity.find_gaps(state, held)
+            order_count = continuity.search_order(state, held, is_due) if is_disordered else 2
             if order_count == 1:
                 for position, index in enumerate(state.path[: state.path_length]):
                     order.reordered_datagrams += index > state.path[position : state.path_length].min()
@@ -183,6 +184,12 @@ def _release_plain(order: Any, buffer: Any, is_due: bool, now_s: float) -> None:
                 _count_duplicates(order, 1, now_s)
                 _remove_held(order, 0)
                 continue
+            elif is_disordered and order_count:  # The rest alone would seem to have one order, which may be wrong.
+                for index in range(order.held_count):
+                    order.lost_datagrams += state.has_gap[index]
+                    _output_held(order, buffer, index, now_s)
+                order.held_count = 0
+                return
             else:
                 order.lost_datagrams += 1
                 state.markers[:] = continuity.NO_MARKER

@@ -17,6 +17,7 @@ from relaytree.node.ingest.channel_input import TAKEOVER_TIMEOUT_S
 from relaytree.node.ingest.listeners import datagram_order, picture_buffer
 from relaytree.node.ingest.listeners.datagram_order import NO_SEQUENCE
 from relaytree.node.ingest.listeners.picture_buffer import MAX_POLL_BYTES, SYNC_BYTE, allocate_pages
+from relaytree.node.ingest.listeners.udp_sockets import SO_MEMINFO
 from relaytree.node.ingest.mpegts_packets import PACKET_SIZE
 from relaytree.node.io import native
 
@@ -32,13 +33,14 @@ _RTP_HEADER_SIZE = 12
 # The 64-bit words of `struct mmsghdr`.
 _NAME, _NAME_LENGTH, _VECTORS, _VECTOR_COUNT, _LENGTH = 0, 1, 2, 3, 7
 _HEADER_WORD_COUNT = 8
-_READ_FLAGS = int(socket.MSG_DONTWAIT)
+_READ_FLAGS, _SOL_SOCKET = int(socket.MSG_DONTWAIT), int(socket.SOL_SOCKET)
 
 
 class SocketInput(ctypes.Structure):
     _fields_ = (
         *((name, ctypes.c_int64) for name in ("descriptor", "is_rtp", "order_address", "buffer_address")),
         *((name, ctypes.c_int64) for name in ("session", "is_locked", "synchronization_source", "rejected_count")),
+        ("was_buffer_full", ctypes.c_int64),  # The owner clears it.
         ("arrival_time_s", ctypes.c_double),
         # Of the latest poll that has emptied the socket, and the same before the present poll.
         *((name, ctypes.c_double) for name in ("drained_time_s", "previous_drained_time_s")),
@@ -94,6 +96,17 @@ def _receive_datagram(state: Any, order: Any, buffer: Any, datagram: Any, name: 
     return True
 
 
+@compile_function
+def _is_buffer_filled(descriptor: int) -> bool:
+    """Return whether half of the socket's buffer is in use. A full one is, also after the read of one batch."""
+    words = np.full(3, 8, np.uint32)  # SK_MEMINFO_RMEM_ALLOC, SK_MEMINFO_RCVBUF, and the size of those two.
+    native.getsockopt(descriptor, _SOL_SOCKET, SO_MEMINFO, words.ctypes.data, words[2:].ctypes.data)
+    return bool(words[0] >= words[1] // 2)
+
+
+is_buffer_filled = compile_kernel("boolean(int64)")(_is_buffer_filled)
+
+
 @compile_kernel("int64(int64[::1], int64[:, ::1], int64[:, ::1], uint8[:, ::1], float64, int64[:, ::1])")
 def _read_sockets(addresses: Any, headers: Any, names: Any, slots: Any, now_s: float, events: Any) -> int:
     event_count = 0
@@ -110,6 +123,8 @@ def _read_sockets(addresses: Any, headers: Any, names: Any, slots: Any, now_s: f
                 headers[slot, _NAME_LENGTH], names[slot, 2] = _NAME_SIZE, 0  # An IPv4 address is shorter.
             if count < _BATCH_COUNT:
                 state.drained_time_s = now_s
+            elif not state.was_buffer_full:
+                state.was_buffer_full = _is_buffer_filled(state.descriptor)
             if count < _BATCH_COUNT or buffer.size >= MAX_POLL_BYTES or state.rejected_count > max_rejected_count:
                 break
         datagram_order.skip_expired_gaps(order, buffer, now_s)

@@ -2,14 +2,16 @@
 
 import asyncio
 import math
+import socket
 import time
 from collections.abc import Callable
+from contextlib import suppress
 from pathlib import Path
 from typing import NamedTuple
 
 from relaytree.model.addresses import join_address
 from relaytree.model.errors import InputError
-from relaytree.model.input_urls import InputUrl
+from relaytree.model.input_urls import InputUrl, IpAddress
 from relaytree.node.ingest.channel_input import Role
 from relaytree.node.ingest.input_monitor import MonitoredInput
 from relaytree.node.ingest.listeners.libsrt import MAX_MESSAGE_SIZE, Option, load_library
@@ -20,7 +22,14 @@ from relaytree.node.ingest.listeners.picture_buffer import (
     append_and_select_chunk,
 )
 from relaytree.node.ingest.listeners.sessions import Session, log_rejection
-from relaytree.node.ingest.listeners.udp_sockets import decode_socket_address, open_udp_socket, restrict_sender
+from relaytree.node.ingest.listeners.udp_sockets import (
+    decode_socket_address,
+    open_address_socket,
+    open_udp_socket,
+    read_local_address,
+    request_local_addresses,
+    restrict_sender,
+)
 from relaytree.node.ingest.publishing import PublishingService, Sender, parse_role
 from relaytree.node.interface import FrameSource
 from relaytree.runtime.authorization import Permission
@@ -31,6 +40,7 @@ PASSPHRASE_FILE = "srt-passphrase.txt"  # In an origin's process directory.
 _PASSPHRASE_SIZES = range(10, 80)
 _KEY_VALUE_PREFIX = "#!::"  # Of a stream ID that follows SRT's access control guidelines.
 _REJECTION_LOG_INTERVAL_S = 1.0  # A caller repeats its handshake several times a second.
+_MAX_ADDRESS_COUNT = 16  # Of a wildcard URL. Each has its own threads in libsrt.
 _EXPOSED_TOKEN_MESSAGE = (
     "the unencrypted stream ID has exposed a token that is also valid for HTTP, so rotate it; "
     "expected a token from `relaytree token issue publish --srt --channel CHANNEL`"
@@ -99,45 +109,95 @@ class _Connection:
         return {"lost_datagrams": self._drop_count}
 
 
+class _Endpoint(NamedTuple):
+    """The listener at one local address."""
+
+    srt_socket: int
+    udp_socket: socket.socket
+    connections: list[_Connection]
+
+
 class SrtListener:
+    """libsrt would answer from a wildcard socket with the route's address, which a caller of another one ignores.
+
+    So that socket only learns the called addresses. Each gets its own listener, for the caller's repeated handshake.
+    """
+
     def __init__(
         self, publishing: PublishingService, channel: int, name: str, url: InputUrl, settings: SrtSettings
     ) -> None:
         self._publishing, self._channel, self._channel_name = publishing, channel, name
         self._settings, self._requires_encryption = settings, settings.requires_encryption and not url.host.is_loopback
         self._loop, self._library = asyncio.get_running_loop(), load_library()
-        self._connections: list[_Connection] = []
+        self._url = url
+        self._endpoints: dict[tuple[IpAddress, int], _Endpoint] = {}  # By address and scope ID, oldest first.
+        self._wildcard_socket: socket.socket | None = None
         self._monitored, self._log_time_s = publishing.monitor.get_input(channel, "main"), -math.inf
         self._read_passphrase()
         with open_udp_socket(url) as udp_socket:
-            self._socket = self._library.open_listener(udp_socket.dup(), self._check_caller)
-            self._udp_socket = udp_socket.dup()
+            if url.host.is_unspecified:
+                request_local_addresses(udp_socket)
+                self._wildcard_socket = udp_socket.dup()
+                self._loop.add_reader(self._wildcard_socket, self._listen_at_called_address, self._wildcard_socket)
+            else:
+                self._endpoints[url.host, 0] = self._open_endpoint(udp_socket)
 
     def change_parameters(self, url: InputUrl) -> bool:
         """The connection of a caller that `url` excludes times out."""
-        restrict_sender(self._udp_socket, None, url.source)
+        self._url = url
+        for udp_socket in filter(
+            None, (self._wildcard_socket, *(each.udp_socket for each in self._endpoints.values()))
+        ):
+            restrict_sender(udp_socket, None, url.source)
         return True
 
     def poll_connections(self, ready_sockets: set[int], now_s: float) -> None:
-        for connection in [item for item in self._connections if not item.poll_messages(ready_sockets, now_s)]:
-            self._connections.remove(connection)
-            connection.close()
+        for _, _, connections in self._endpoints.values():
+            for connection in [item for item in connections if not item.poll_messages(ready_sockets, now_s)]:
+                connections.remove(connection)
+                connection.close()
+        for endpoint in self._endpoints.values():
+            if endpoint.srt_socket in ready_sockets:
+                self._accept_caller(endpoint, now_s)
+
+    def close(self) -> None:
+        for endpoint in self._endpoints.values():
+            self._close_endpoint(endpoint)
+        if self._wildcard_socket is not None:
+            self._loop.remove_reader(self._wildcard_socket)
+            self._wildcard_socket.close()
+
+    def _accept_caller(self, endpoint: _Endpoint, now_s: float) -> None:
         # A caller that reconnects would replace its previous connection, whose last messages are due before its first.
-        if self._socket not in ready_sockets or any(item.is_draining for item in self._connections):
+        if any(item.is_draining for each in self._endpoints.values() for item in each.connections):
             return
-        if (caller := self._library.accept_caller(self._socket)) is not None:
+        if (caller := self._library.accept_caller(endpoint.srt_socket)) is not None:
             srt_socket, address, stream_id = caller
             token, role = parse_stream_id(stream_id, self._channel_name)
             sender = Sender("srt", _format_address(address), token, FrameSource(now_s))
             session = Session(self._publishing, self._channel_name, role, sender)
             monitored = self._publishing.monitor.get_input(self._channel, role)
-            self._connections.append(_Connection(srt_socket, session, monitored))
+            endpoint.connections.append(_Connection(srt_socket, session, monitored))
 
-    def close(self) -> None:
-        for connection in self._connections:
+    def _listen_at_called_address(self, wildcard_socket: socket.socket) -> None:
+        with suppress(OSError):  # The caller repeats its handshake.
+            address = read_local_address(wildcard_socket)
+            if address in self._endpoints or address[0].is_multicast:
+                return
+            with open_address_socket(wildcard_socket, self._url, *address) as udp_socket:
+                self._endpoints[address] = self._open_endpoint(udp_socket)
+            if len(self._endpoints) > _MAX_ADDRESS_COUNT:
+                idle_address = next(key for key, endpoint in self._endpoints.items() if not endpoint.connections)
+                self._close_endpoint(self._endpoints.pop(idle_address))
+
+    def _open_endpoint(self, udp_socket: socket.socket) -> _Endpoint:
+        return _Endpoint(self._library.open_listener(udp_socket.dup(), self._check_caller), udp_socket.dup(), [])
+
+    def _close_endpoint(self, endpoint: _Endpoint) -> None:
+        for connection in endpoint.connections:
             connection.close()
-        self._library.close_socket(self._socket)
-        self._udp_socket.close()
+        self._library.close_socket(endpoint.srt_socket)
+        endpoint.udp_socket.close()
 
     def _check_caller(self, srt_socket: int, address: bytes, stream_id: bytes) -> int | None:
         """Implements `CheckCaller`. libsrt then rejects a caller whose passphrase differs, or that alone has one."""

@@ -2,17 +2,21 @@
 
 import asyncio
 import math
+import socket
 import time
 from collections import Counter
+
+import structlog
 
 from relaytree.model.addresses import join_address
 from relaytree.model.input_urls import InputUrl
 from relaytree.node.ingest.channel_input import PUBLISHER_IDLE_TIMEOUT_S
 from relaytree.node.ingest.listeners.datagram_order import DatagramOrder
-from relaytree.node.ingest.listeners.datagram_reader import UNLOCKED, SocketInput
+from relaytree.node.ingest.listeners.datagram_reader import UNLOCKED, SocketInput, is_buffer_filled
 from relaytree.node.ingest.listeners.picture_buffer import PictureBuffer
 from relaytree.node.ingest.listeners.sessions import Session
 from relaytree.node.ingest.listeners.udp_sockets import (
+    RECEIVE_BUFFER_BYTES,
     decode_socket_address,
     find_group_interface,
     open_udp_socket,
@@ -24,6 +28,8 @@ from relaytree.node.interface import FrameSource
 
 # A sender cannot be told of a rejection. Its datagrams are discarded for this long, and then start a new publisher.
 REJECTION_PAUSE_S = 1.0
+
+_logger = structlog.get_logger()
 
 
 class UdpListener:
@@ -40,6 +46,7 @@ class UdpListener:
         self._session_number = self._locked_number = UNLOCKED
         self._idle_timer: asyncio.TimerHandle | None = None
         self._restart_time_s = -math.inf
+        self._drop_count = self._overflow_count = 0
         self._counts, self._order_counts = Counter(self._order.get_counts()), self._order.get_counts()
 
     def get_counts(self) -> dict[str, int]:
@@ -47,7 +54,9 @@ class UdpListener:
         previous_counts, self._order_counts = self._order_counts, self._order.get_counts()
         if self._session is not None:
             self._counts.update({name: count - previous_counts[name] for name, count in self._order_counts.items()})
-        return {**self._counts, "rejected_datagrams": self.state.rejected_count + read_drop_count(self._socket)}
+        self._count_drops()
+        rejected_count = self.state.rejected_count + self._drop_count - self._overflow_count
+        return {**self._counts, "rejected_datagrams": rejected_count, "overflow_datagrams": self._overflow_count}
 
     def change_parameters(self, url: InputUrl) -> bool:
         """Return whether the socket and its sender can continue with the `source` and `interface` of `url`."""
@@ -81,6 +90,18 @@ class UdpListener:
         self._socket.close()
         if self._session is not None:
             self._session.end_stream()
+
+    def _count_drops(self) -> None:
+        """The kernel has one count for the filter and for a full buffer, so the buffer's use tells them apart."""
+        previous_count, self._drop_count = self._drop_count, read_drop_count(self._socket)
+        has_drops = self._session is not None and self._drop_count > previous_count
+        if has_drops and (self.state.was_buffer_full or is_buffer_filled(self._socket.fileno())):
+            if not self._overflow_count:
+                size_bytes = self._socket.getsockopt(socket.SOL_SOCKET, socket.SO_RCVBUF) // 2
+                error = f"the buffer has {size_bytes} of {RECEIVE_BUFFER_BYTES} bytes; net.core.rmem_max limits it"
+                _logger.error("input_overflow", channel=self._channel_name, error=error)
+            self._overflow_count += self._drop_count - previous_count
+        self.state.was_buffer_full = False
 
     def _change_lock(self, number: int) -> None:
         """While a sender is locked, the kernel also discards the datagrams of other ports at its address."""

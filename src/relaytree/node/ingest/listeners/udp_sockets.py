@@ -11,7 +11,9 @@ from relaytree.node.ingest.listeners.routes import find_route_interface
 # A keyframe of an encoder that does not pace arrives at once. The kernel limits this to net.core.rmem_max.
 RECEIVE_BUFFER_BYTES = 4 << 20
 
-_SO_ATTACH_FILTER, _SO_MEMINFO, _MCAST_JOIN_SOURCE_GROUP, _IP_MULTICAST_ALL = 26, 55, 46, 49
+SO_MEMINFO = 55
+_SO_ATTACH_FILTER, _MCAST_JOIN_SOURCE_GROUP, _IP_MULTICAST_ALL = 26, 46, 49
+_IP_PKTINFO, _MAX_CONTROL_SIZE = 8, 64
 _DROP_COUNT = struct.Struct("=32xI")  # SK_MEMINFO_DROPS
 _GROUP_SOURCE_REQUEST = struct.Struct("=I4x128s128s")
 # Classic BPF. Offset 0 is the UDP header.
@@ -30,23 +32,53 @@ def find_group_interface(url: InputUrl) -> int | None:
     return socket.if_nametoindex(url.interface) if url.interface else find_route_interface(url.source)
 
 
-def open_udp_socket(url: InputUrl, interface_index: int | None = None) -> socket.socket:
-    """`interface_index` is the result of `find_group_interface`."""
+def open_udp_socket(url: InputUrl, interface_index: int | None = None, is_shared: bool = False) -> socket.socket:
+    """`interface_index` is the result of `find_group_interface`. With `is_shared`, the caller binds the socket."""
     udp_socket = socket.socket(socket.AF_INET if url.host.version == 4 else socket.AF_INET6, socket.SOCK_DGRAM)
     try:
         udp_socket.setsockopt(socket.SOL_SOCKET, socket.SO_RCVBUF, RECEIVE_BUFFER_BYTES)
-        udp_socket.setsockopt(socket.SOL_SOCKET, socket.SO_REUSEADDR, url.host.is_multicast)
+        udp_socket.setsockopt(socket.SOL_SOCKET, socket.SO_REUSEADDR, url.host.is_multicast or is_shared)
         if url.host.version == 6:
             udp_socket.setsockopt(socket.IPPROTO_IPV6, socket.IPV6_V6ONLY, True)
         restrict_sender(udp_socket, interface_index, url.source)
         if interface_index is not None:
             _join_group(udp_socket, url, interface_index)
-        else:
+        elif not is_shared:
             udp_socket.bind((str(url.host), url.port))
     except OSError:
         udp_socket.close()
         raise
     return udp_socket
+
+
+def request_local_addresses(wildcard_socket: socket.socket) -> None:
+    """Prepare for `read_local_address`."""
+    if wildcard_socket.family == socket.AF_INET:
+        wildcard_socket.setsockopt(socket.IPPROTO_IP, _IP_PKTINFO, True)
+    else:
+        wildcard_socket.setsockopt(socket.IPPROTO_IPV6, socket.IPV6_RECVPKTINFO, True)
+
+
+def read_local_address(wildcard_socket: socket.socket) -> tuple[IpAddress, int]:
+    """Discard a datagram, and return the address at which it has arrived, with its IPv6 scope ID or 0."""
+    ((_, _, data),) = wildcard_socket.recvmsg(1, _MAX_CONTROL_SIZE, socket.MSG_DONTWAIT)[1]
+    if wildcard_socket.family == socket.AF_INET:
+        return ip_address(data[4:8]), 0  # ipi_spec_dst
+    address = ip_address(data[:16])
+    return address, struct.unpack_from("=I", data, 16)[0] if address.is_link_local else 0
+
+
+def open_address_socket(wildcard_socket: socket.socket, url: InputUrl, host: IpAddress, scope_id: int) -> socket.socket:
+    """Return a socket that takes the datagrams for `host` from `wildcard_socket`. No later one can share the port."""
+    with open_udp_socket(url, is_shared=True) as udp_socket:
+        port = wildcard_socket.getsockname()[1]
+        wildcard_socket.setsockopt(socket.SOL_SOCKET, socket.SO_REUSEADDR, True)
+        try:
+            udp_socket.bind((str(host), port) if host.version == 4 else (str(host), port, 0, scope_id))
+        finally:
+            for each_socket in udp_socket, wildcard_socket:
+                each_socket.setsockopt(socket.SOL_SOCKET, socket.SO_REUSEADDR, False)
+        return udp_socket.dup()
 
 
 def restrict_sender(
@@ -72,7 +104,7 @@ def restrict_sender(
 
 def read_drop_count(udp_socket: socket.socket) -> int:
     """Return the datagrams that the filter has discarded, or that found the receive buffer full."""
-    count: int = _DROP_COUNT.unpack(udp_socket.getsockopt(socket.SOL_SOCKET, _SO_MEMINFO, _DROP_COUNT.size))[0]
+    count: int = _DROP_COUNT.unpack(udp_socket.getsockopt(socket.SOL_SOCKET, SO_MEMINFO, _DROP_COUNT.size))[0]
     return count
 
 
