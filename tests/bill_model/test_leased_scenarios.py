@@ -53,3 +53,13 @@ def test_simulation_charges_the_leases(run_command, tmp_path):
     assert output["bill_components"]["unused_lease"] > 0
     assert sum(output["bill_components"].values()) == pytest.approx(output["bill"]["total"], rel=1e-4)
     assert all(lease["reserved_mbps"] <= lease["leased_mbps"] for lease in output["leases"])
+
+
+@pytest.mark.usefixtures("scenario")
+def test_lower_bounds_follow_the_bitrate_factor(run_command, tmp_path):
+    full, scaled = (
+        run_command("simulate", tmp_path, "--duration", 2, "--video", "cbr", "--bitrate-factor", factor)
+        for factor in (1, 0.3)
+    )
+    assert scaled["lower_bound"] == pytest.approx(0.3 * full["lower_bound"])
+    assert scaled["lease_lower_bound"] < min(full["lease_lower_bound"], scaled["bill"]["total"])

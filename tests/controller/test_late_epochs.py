@@ -43,8 +43,11 @@ def test_epoch_is_charged_for_as_long_as_a_frontend_held_it(receipts, expected_d
     for now_s in (111, 130, 131):
         if correction := late_epochs.find_correction(dict(zip("ab", receipts, strict=True)), 0, now_s):
             ledger = Ledger.decode(ledger.encode())
-            ledger.apply_correction(correction)
+            ledger.apply_correction(correction, plan.topology)
     report = create_bill_report(ledger, plan, BillQuery("interval"))
     expected_cost = (10 * expected_duration_s + 110 - expected_duration_s) / 110
     assert (report.total, report.rows[0]["cost"]) == pytest.approx((expected_cost, expected_cost))
     assert (report.duration_s, report.estimated_duration_s) == (110, estimated_duration_s)
+    (trunk,), (usage,) = (create_bill_report(ledger, plan, BillQuery(by)).rows for by in ("trunk", "usage"))
+    expected_mbps = (5 * expected_duration_s + 110 - expected_duration_s) / 110
+    assert [trunk["reserved_mbps"], trunk["p95_mbps"], usage["mean_mbps"]] == pytest.approx([expected_mbps] * 3, 1e-3)

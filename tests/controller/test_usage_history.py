@@ -10,6 +10,7 @@ from types import SimpleNamespace
 import msgspec
 import numpy as np
 import pytest
+from msgspec.structs import replace
 
 from relaytree.controller.admin import billed_log, usage_history
 from relaytree.controller.admin.bill_report import BillQuery, create_bill_report
@@ -25,6 +26,7 @@ from relaytree.model.scenario_files import read_scenario
 from relaytree.planning.settings import PlannerSettings
 from relaytree.runtime.logs import EventLog
 from tests.controller.test_admin import NEW_YEAR_S, TOPOLOGY, create_plan
+from tests.support.planning import create_channel, create_topology, create_trunk
 from tests.support.waiting import wait_until
 
 PLAN = create_plan(1, {(0, 1): 1000})
@@ -77,6 +79,20 @@ def test_export_has_the_samples_and_each_day_as_a_scenario(tmp_path):
         samples = [list(row.values()) for row in csv.DictReader(samples_file)]
     assert [row[0] for row in samples[::2]] == ["2030-12-31 23:55:00Z", "2031-01-01 00:00:00Z", "2031-01-01 00:05:00Z"]
     assert [row[1:] for row in samples[-2:]] == [["studio", "a/b", "1"], ["a/b", "far", "2.5"]]
+
+
+def test_export_moves_the_viewers_of_removed_edges_and_lists_those_that_it_omits(tmp_path):
+    topology = create_topology([4, 1], [create_trunk(0, 1), create_trunk(0, 2)], map(create_channel, range(2)))
+    nodes = [replace(node, is_removed=index in (1, 2, 5)) for index, node in enumerate(topology.nodes)]
+    channels = topology.channels[0], replace(topology.channels[1], is_removed=True)
+    history, demand = UsageHistory(), create_demand((0, 1, 1), (0, 2, 20), (0, 3, 300), (0, 5, 4), (1, 3, 5))
+    history.record_peak(create_peak_demand(NEW_YEAR_S, 1, demand))
+    topology = replace(topology, nodes=tuple(nodes), channels=channels)
+    zipfile.ZipFile(io.BytesIO(create_scenario_archive(topology, create_demand(), history, 1))).extractall(tmp_path)
+    peak = read_scenario(directory := tmp_path / "peaks" / "2031-01-01")
+    viewer_counts = {peak.topology.nodes[edge].name: count for _, _, edge, count in peak.demand.tolist()}
+    assert viewer_counts == {"node-3": 300, "node-4": 21}
+    assert (directory / "omitted.csv").read_text().split()[1:] == ["channel-0,node-5,4", "channel-1,node-3,5"]
 
 
 def test_full_history_keeps_the_latest_and_the_highest_peaks(monkeypatch):

@@ -116,12 +116,12 @@ class History:
     def log(self, event, time_s, process, **fields):
         self.events.append(Event(event, START_TIME_S + time_s, process, **fields))
 
-    def save_epoch(self, epoch, time_s, links=None, replicas=PLANNERS, adopters=NODES):
+    def save_epoch(self, epoch, time_s, links=None, replicas=PLANNERS, adopters=NODES, leases=None):
         fields = {"epoch": epoch, "epoch_hash": f"hash-{epoch}"}
         for replica in replicas:
             self.log("epoch_stored", time_s, replica, **fields)
         rows = tuple((*link, reserved_kbps) for link, reserved_kbps in (links or {}).items())
-        self.log("epoch_saved", time_s + 0.001, PLANNERS[0], links=rows, moved_branch_count=2, **fields)
+        self.log("epoch_saved", time_s + 0.001, PLANNERS[0], links=rows, leases=leases, moved_branch_count=2, **fields)
         for node in adopters:
             self.adopt_epoch(epoch, time_s + 0.01, node)
 

@@ -32,3 +32,7 @@ def command(
     else:
         paths = dict.fromkeys("/".join(name.split("/")[:2]) for name in file_names)
         print(f"Wrote {', '.join(paths)} to {directory}")
+        if day_count := sum(name.endswith("/omitted.csv") for name in file_names):
+            print(
+                f"{day_count} peaks lack viewers of removed channels or of sites without edges; see their omitted.csv"
+            )

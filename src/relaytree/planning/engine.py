@@ -321,6 +321,11 @@ class PlanningEngine:
             self._planner.leases.restore_plan(plan)
             self.request_epoch()
 
+    def expire_lease_hold_times(self) -> None:
+        """For an estimate, which does not wait for a lease to fall."""
+        self._planner.leases.expire_hold_times()
+        self.request_epoch()
+
     def set_topology(self, topology: Topology) -> None:
         """Replace the topology by one with the same site, node and channel indexes, and possibly more."""
         self._migration, self._may_migrate = None, True

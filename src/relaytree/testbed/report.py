@@ -24,6 +24,7 @@ from relaytree.testbed.checker.violations import SAFETY_KINDS, Kind, Violation
 from relaytree.testbed.history.manifest import LoadSettings
 from relaytree.testbed.history.run import read_run_history
 from relaytree.testbed.served_demand import remove_refused_periods
+from relaytree.testbed.video.settings import scale_bitrates
 from relaytree.testbed.viewer_statistics import FaultEffect, ViewerStatistics
 
 REPORT_FILE_NAME = "report.json"
@@ -98,7 +99,8 @@ def create_report(directory: Path) -> Report:
     boundaries_s = np.append(np.arange(viewers.second_count), duration_s)
     costs_by_second = np.diff(_integrate_costs(observations, save_times_s, boundaries_s), axis=0)
     played_demand = manifest.load.select_played_demand(history.scenario)
-    served_scenario = Scenario(observations.topology, remove_refused_periods(played_demand, viewers.refused_periods_s))
+    sent_topology = scale_bitrates(observations.topology, manifest.load.bitrate_factor)
+    served_scenario = Scenario(sent_topology, remove_refused_periods(played_demand, viewers.refused_periods_s))
     node_cpu_time_s = sum(manifest.cpu_time_s_by_role.get(role, 0.0) for role in ("origin", "edge"))
     timed_frame_count = int(viewers.frames_by_second.sum())  # Like the CPU time, it excludes the warm-up.
     overload_count = violation_counts[Kind.OVERLOAD] - is_saturated_by_nodes(observations, viewers.frames_by_second)

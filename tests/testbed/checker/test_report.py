@@ -108,6 +108,15 @@ def test_leaders_bill_includes_every_reservation_of_its_epoch(history, total, ex
     assert history.check() == expected
 
 
+@pytest.mark.parametrize(("total", "expected"), [(6.2 + 2 * 1.5, set()), (6.2, {"capacity"})])
+def test_leaders_bill_includes_the_unused_part_of_each_lease(history, total, expected):
+    sites = [site.name for site in history.topology.sites]
+    history.save_epoch(2, 10, leases=((sites[0], sites[1], 1.0), (sites[2], sites[1], 2000.0)))
+    history.save_epoch(3, 11)
+    history.manifest = replace(history.manifest, reported_bills=(ReportedBill(1, 6.2), ReportedBill(3, total)))
+    assert history.check() == expected
+
+
 def test_verify_exits_with_2_for_directory_without_run(tmp_path, monkeypatch):
     assert run_verify(tmp_path, monkeypatch) == 2
 

@@ -304,8 +304,8 @@ def _record_entry(ledger: Ledger, time_s: float, payload: _Payload, previous_pla
         plan_in_force = dataclasses.replace(previous_plan, epoch=late_save.epoch - 1, links=links)
         ledger.charge_until(time_s - elapsed_s, plan_in_force, delay_s)
     charge = ledger.charge_until(time_s, previous_plan, elapsed_s, payload.is_estimated)
-    if payload.correction is not None:
-        ledger.apply_correction(payload.correction)
+    if payload.correction is not None and previous_plan is not None:
+        ledger.apply_correction(payload.correction, previous_plan.topology)
     if payload.channel_shares is not None:
         ledger.channel_shares = np.frombuffer(payload.channel_shares, np.float32)
     if payload.peak_demand is not None:

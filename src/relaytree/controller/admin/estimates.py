@@ -21,13 +21,15 @@ from relaytree.model.plan_delta import select_rows
 from relaytree.model.refusal import Refusal, describe_refusal
 from relaytree.model.reports import NodeReport
 from relaytree.model.topology import Topology
-from relaytree.planning.bill import Bill, compute_bill, compute_plan_bill
+from relaytree.planning.bill import Bill, compute_bill, compute_plan_bill, list_leases
 from relaytree.planning.result import PlanResult
 from relaytree.planning.settings import PlannerSettings
 from relaytree.planning.topology_transition import compute_target_topology
 
 # After the second full plan, the overlap of the change's moves has expired and the unused reservations are released.
 _FULL_PLAN_COUNT = 2
+# Leases fall while full plans move channels off them. At most this many follow, while each saves this share.
+_MAX_LEASE_PLAN_COUNT, _MIN_LEASE_SAVING = 10, 0.002
 # A join is served or refused within this time.
 _JOIN_DURATION_S = 2.0
 # The overlaps of a full plan's moves are released within this time.
@@ -188,6 +190,23 @@ class _VirtualCluster:
                 self.enforced_refusals = _merge_refusals(self.enforced_refusals, refusals)
         return _describe_outcome(last_result)
 
+    def settle_leases(self, outcome: Outcome) -> Outcome:
+        """Return what follows the latest `outcome`, once the leases without a running term have fallen."""
+        old_total = math.inf
+        for index in range(_MAX_LEASE_PLAN_COUNT):
+            if not any(
+                lease.leased_mbps > lease.committed_mbps and (lease.term_end_time_s or 0) <= self._now_s
+                for lease in list_leases(self.engine.plan)
+            ):
+                break
+            self.run_until_settled(full_plan_count=min(index, 1))
+            self.engine.expire_lease_hold_times()
+            outcome = self.run_until_settled(full_plan_count=0)
+            if outcome.bill.total > (1 - _MIN_LEASE_SAVING) * old_total:
+                break
+            old_total = outcome.bill.total
+        return outcome
+
 
 def _list_moving_channels(plan: Plan) -> list[int]:
     """Return the channels that an `apply` has taken from their active origin, or whose switchover runs."""
@@ -255,7 +274,7 @@ def _estimate_in_worker(
     cluster, old_topology = _VirtualCluster(plan, demand, settings), compute_target_topology(plan)
     old_refusals = cluster.engine.plan.refusals  # `plan` omits those of new viewers, and all new ones during a relief.
     cluster.apply_change(change)
-    outcome = cluster.run_until_settled(_FULL_PLAN_COUNT)
+    outcome = cluster.settle_leases(cluster.run_until_settled(_FULL_PLAN_COUNT))
     settled_plan, unchanged_outcomes = cluster.engine.plan, []
     has_leases = any(trunk.is_leased for trunk in old_topology.trunks)  # Those would differ for the same routes.
     if not has_leases and _is_at_least_as_capable(old_topology, settled_plan.topology):

@@ -18,6 +18,7 @@ from numpy.typing import NDArray
 from relaytree.controller.admin.usage_history import DAY_S, SavedUsage, UsageHistory
 from relaytree.model.plan import LINK_DTYPE, Plan, Table, compute_pair_keys, compute_table_keys, find_keys
 from relaytree.model.plan_delta import select_rows
+from relaytree.model.topology import Topology
 from relaytree.planning.bill import LOCAL, LinkPricing
 
 INTERVAL_S = 60
@@ -127,7 +128,7 @@ class Ledger:
             leases.tobytes(),
         )
         charge = Charge(self.time_s, max(time_s, self.time_s), rates, is_estimated or elapsed_s is None)
-        trunks, trunk_kbps = _sum_by_sites(plan, pricing.node_sites)
+        trunks, trunk_kbps = _sum_by_sites(plan.links, pricing.node_sites)
         # A long duration from wall clocks may be a wrong date, whose samples would displace the real ones.
         if elapsed_s is not None or charge.end_time_s - charge.start_time_s <= DAY_S:
             is_trunk = trunks >> 16 != trunks & 0xFFFF
@@ -147,12 +148,20 @@ class Ledger:
         self.months = {name: self.months[name] for name in names[-MAX_STORED_MONTH_COUNT:]}
         return charge
 
-    def apply_correction(self, correction: Correction) -> None:
+    def apply_correction(self, correction: Correction, topology: Topology) -> None:
+        """`topology` has the nodes of both epochs of `correction`."""
         refund = correction.refund
         if refund.rates.epoch > self.corrected_epoch:  # Successive entries may have the same correction.
             self.corrected_epoch = refund.rates.epoch
             self._add_charge(refund, -1)
             self._add_charge(refund._replace(rates=correction.rates, is_estimated=correction.is_estimated), 1)
+            node_sites = np.array([node.site for node in topology.nodes], np.intp)
+            for rates, sign in ((refund.rates, -1), (correction.rates, 1)):
+                trunks, trunk_kbps = _sum_by_sites(np.frombuffer(rates.links, LINK_DTYPE), node_sites)
+                is_trunk = trunks >> 16 != trunks & 0xFFFF
+                self.usage.correct_reservations(
+                    refund.start_time_s, refund.end_time_s, trunks[is_trunk], sign * trunk_kbps[is_trunk]
+                )
 
     def encode(self) -> bytes:
         months = {
@@ -258,9 +267,9 @@ def _charge_month(month: Month, duration_s: float, charge: Charge) -> None:
     month.leases["cost_s"][positions] += leases["unused_cost"] * duration_s
 
 
-def _sum_by_sites(plan: Plan, node_sites: NDArray[np.intp]) -> tuple[NDArray[np.uint32], NDArray[Any]]:
+def _sum_by_sites(links: Table, node_sites: NDArray[np.intp]) -> tuple[NDArray[np.uint32], NDArray[Any]]:
     """Return the sorted keys of the pairs of sites that have a reservation, and the sums of those reservations."""
-    site_count, links = len(plan.topology.sites), plan.links
+    site_count = int(node_sites.max(initial=0)) + 1
     cells = node_sites[links["source"]] * site_count + node_sites[links["target"]]
     rates_kbps = np.bincount(cells, links["reserved_kbps"])
     cells = np.flatnonzero(rates_kbps)

@@ -4,6 +4,7 @@ It is part of the ledger, so every replica and every backup has the same. Days a
 A finished day is one compressed block. See journal/leases.md for the sizes.
 """
 
+from collections.abc import Iterator
 from typing import Any, NamedTuple
 
 import msgspec
@@ -97,17 +98,24 @@ class UsageHistory:
         self, start_time_s: float, end_time_s: float, trunks: NDArray[np.uint32], rates_kbps: NDArray[Any]
     ) -> None:
         """Record that the sorted `trunks` reserved `rates_kbps` between these Unix times, and the others nothing."""
-        last_day = int(end_time_s // DAY_S)
-        for day in range(max(int(start_time_s // DAY_S), last_day - MAX_DAY_COUNT), last_day + 1):
-            boundaries_s = day * DAY_S + SAMPLE_DURATION_S * np.arange(_SAMPLES_PER_DAY + 1.0)
-            durations_s = np.diff(boundaries_s.clip(start_time_s, end_time_s))
-            if len(columns := np.flatnonzero(durations_s)):
+        for day, columns, durations_s in _split_by_day(start_time_s, end_time_s):
+            samples = self._open_samples(day, trunks)
+            added_kbps = np.zeros((len(samples.trunks), 1))
+            added_kbps[np.searchsorted(samples.trunks, trunks), 0] = rates_kbps
+            samples.durations_s[columns] += durations_s
+            shares = durations_s / samples.durations_s[columns]
+            samples.rates_kbps[:, columns] += shares * (added_kbps - samples.rates_kbps[:, columns])
+
+    def correct_reservations(
+        self, start_time_s: float, end_time_s: float, trunks: NDArray[np.uint32], changes_kbps: NDArray[Any]
+    ) -> None:
+        """Add `changes_kbps` to what the sorted `trunks` are recorded to have reserved between these Unix times."""
+        for day, columns, durations_s in _split_by_day(start_time_s, end_time_s):
+            if day == self._open_day or day in self._blocks:
                 samples = self._open_samples(day, trunks)
-                added_kbps = np.zeros((len(samples.trunks), 1))
-                added_kbps[np.searchsorted(samples.trunks, trunks), 0] = rates_kbps
-                samples.durations_s[columns] += durations_s[columns]
-                shares = durations_s[columns] / samples.durations_s[columns]
-                samples.rates_kbps[:, columns] += shares * (added_kbps - samples.rates_kbps[:, columns])
+                cells = np.ix_(np.searchsorted(samples.trunks, trunks), columns)
+                shares = durations_s / np.maximum(samples.durations_s[columns], durations_s)
+                samples.rates_kbps[cells] = (samples.rates_kbps[cells] + changes_kbps[:, None] * shares).clip(0)
 
     def record_peak(self, peak: PeakDemand) -> None:
         if peak.day in self.peaks and self.peaks[peak.day].demand_mbps >= peak.demand_mbps:
@@ -136,6 +144,16 @@ def add_trunks(samples: DaySamples, trunks: NDArray[np.uint32]) -> DaySamples:
     rates_kbps = np.zeros((len(trunks), _SAMPLES_PER_DAY))
     rates_kbps[np.searchsorted(trunks, samples.trunks)] = samples.rates_kbps
     return DaySamples(trunks, samples.durations_s, rates_kbps)
+
+
+def _split_by_day(start_time_s: float, end_time_s: float) -> Iterator[tuple[int, NDArray[np.intp], NDArray[Any]]]:
+    """Yield each day between these Unix times, the indexes of its samples between them, and the seconds in each."""
+    last_day = int(end_time_s // DAY_S)
+    for day in range(max(int(start_time_s // DAY_S), last_day - MAX_DAY_COUNT), last_day + 1):
+        boundaries_s = day * DAY_S + SAMPLE_DURATION_S * np.arange(_SAMPLES_PER_DAY + 1.0)
+        durations_s = np.diff(boundaries_s.clip(start_time_s, end_time_s))
+        if len(columns := np.flatnonzero(durations_s)):
+            yield day, columns, durations_s[columns]
 
 
 def _create_empty_day() -> DaySamples:

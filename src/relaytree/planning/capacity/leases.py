@@ -60,6 +60,10 @@ class Leases:
     def set_time(self, unix_time_s: float) -> None:
         self._unix_time_s = unix_time_s
 
+    def expire_hold_times(self) -> None:
+        """Let each lease whose term has ended fall to what the next epoch requires."""
+        self._hold_start_times_s[:], self._lower_kbps[:] = -np.inf, 0.0
+
     def limit_reservations(self, required_kbps: Floats) -> Floats:
         """Return the most that each trunk may reserve, given the rates that its lease must cover."""
         tariffs, ordered_kbps, time_s = self._tariffs, self._ordered_kbps, self._unix_time_s

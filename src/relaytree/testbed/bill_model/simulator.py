@@ -50,7 +50,7 @@ from relaytree.testbed.bill_model.snapshot import compute_first_plan
 from relaytree.testbed.bill_model.steering import Steering, add_viewer_capacities
 from relaytree.testbed.bill_model.viewers import Viewers
 from relaytree.testbed.load.timing import PUBLISHER_LEAD_S
-from relaytree.testbed.video.settings import DEFAULT_STREAM_AGE_S, VideoSettings
+from relaytree.testbed.video.settings import DEFAULT_STREAM_AGE_S, VideoSettings, scale_bitrates
 
 _TICK_S = 0.1
 # The lower bound of a sample takes time in proportion to channels times sites, so large scenarios get fewer samples.
@@ -142,9 +142,10 @@ class Simulator:
         self._scheduler = sched.scheduler(lambda: self._now_s, self._advance_time)
         self._row_times_s = np.ascontiguousarray(scenario.demand["time_s"])
         self._played_row_count, self._unreported_rows = self._count_rows_until(self._now_s), scenario.demand[:0]
-        self._lower_bound = LowerBound(scenario.topology)
+        sent_topology = scale_bitrates(scenario.topology, settings.video.bitrate_factor)
+        self._lower_bound = LowerBound(sent_topology)
         self._metro_bounds: list[float] = []  # By sample, with steering.
-        self._lease_bound, self._lease_bounds = LeaseBound(scenario.topology), list[float]()
+        self._lease_bound, self._lease_bounds = LeaseBound(sent_topology), list[float]()
         self._samples: list[Sample] = []
         self._delay_checks: list[DelayCheck] = []
         self._full_plans: list[FullPlan] = []

@@ -4,6 +4,9 @@ from enum import StrEnum
 from pathlib import PurePath
 
 import msgspec
+from msgspec.structs import replace
+
+from relaytree.model.topology import Topology
 
 DEFAULT_STREAM_AGE_S = 240.0  # At time 0 of `plan`, `simulate` and `compare`.
 
@@ -31,3 +34,9 @@ class VideoSettings(msgspec.Struct, frozen=True, kw_only=True):
     @property
     def is_periodic(self) -> bool:
         return self.kind == VideoKind.PERIODIC and self.trace_directory is None
+
+
+def scale_bitrates(topology: Topology, bitrate_factor: float) -> Topology:
+    """Return `topology` with the mean rates that its streams send at `VideoSettings.bitrate_factor`."""
+    channels = (replace(channel, bitrate_kbps=bitrate_factor * channel.bitrate_kbps) for channel in topology.channels)
+    return replace(topology, channels=tuple(channels))

@@ -1,7 +1,7 @@
 """In every saved epoch, reservations fit the capacity of each trunk and the egress of each node, and are billed."""
 
 import math
-from collections import Counter
+from collections import Counter, defaultdict
 from collections.abc import Iterator
 
 from relaytree.testbed.checker.observations import Observations
@@ -44,19 +44,25 @@ def check_capacities(observations: Observations) -> Iterator[Violation]:
 
 
 def check_bills(observations: Observations) -> Iterator[Violation]:
-    """Price the reservations without the planner's code, whose errors would otherwise confirm themselves."""
+    """Price the reservations and leases without the planner's code, whose errors would otherwise confirm themselves."""
     topology = observations.topology
     prices_per_mbps = {(index, index): site.local_price_per_mbps for index, site in enumerate(topology.sites)}
     prices_per_mbps |= {(trunk.source_site, trunk.target_site): trunk.price_per_mbps for trunk in topology.trunks}
+    site_indexes = {site.name: index for index, site in enumerate(topology.sites)}
     for bill in observations.manifest.reported_bills:
         link_kbps: dict[LinkKey, int] = {}
+        leases: tuple[tuple[str, str, float], ...] = ()
         for epoch in observations.epochs.saved_epochs:
             if epoch.number <= bill.epoch:
                 link_kbps |= epoch.changed_links_kbps
-        expected_total = sum(
-            rate_kbps / 1000 * prices_per_mbps.get((topology.nodes[source].site, topology.nodes[target].site), 0.0)
-            for (source, target), rate_kbps in link_kbps.items()
-        )
+                leases = leases if epoch.event.leases is None else epoch.event.leases
+        billed_kbps = defaultdict[tuple[int, int], float](float)  # By source and target site.
+        for (source, target), reserved_kbps in link_kbps.items():
+            billed_kbps[topology.nodes[source].site, topology.nodes[target].site] += reserved_kbps
+        for source_name, target_name, leased_kbps in leases:
+            sites = site_indexes.get(source_name, -1), site_indexes.get(target_name, -1)
+            billed_kbps[sites] = max(billed_kbps[sites], leased_kbps)
+        expected_total = sum(kbps / 1000 * prices_per_mbps.get(sites, 0.0) for sites, kbps in billed_kbps.items())
         if not math.isclose(bill.total, expected_total, rel_tol=1e-6):
-            message = f"the bill of epoch {bill.epoch} is {bill.total:.4f}; its reservations cost {expected_total:.4f}"
+            message = f"the bill of epoch {bill.epoch} is {bill.total:.4f}; expected {expected_total:.4f}"
             yield Violation(Kind.CAPACITY, observations.manifest.end_time_s, message, "run.json")
