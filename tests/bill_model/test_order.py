@@ -14,9 +14,12 @@ from relaytree.model.errors import InputError
 from relaytree.model.scenario import DEMAND_DTYPE, Scenario
 from relaytree.model.scenario_files import read_topology, write_scenario
 from relaytree.planning.settings import PlannerSettings
-from relaytree.testbed.bill_model.ordering import OrderSettings, _OrderSearch, _select_peaks
+from relaytree.testbed.bill_model import ordering
+from relaytree.testbed.bill_model.demand_peaks import select_peaks
+from relaytree.testbed.bill_model.ordering import OrderSettings, _OrderSearch, compute_order
 from relaytree.testbed.builtin_scenarios import load_scenario
 from relaytree.testbed.video.settings import VideoSettings
+from tests.support.orders import VIDEO, count_shortfalls, create_random_days
 from tests.support.planning import create_channel, create_topology, create_trunk
 
 SIZES_MBPS = (10.0, 20.0, 50.0, 100.0)
@@ -80,10 +83,69 @@ def test_order_holds_the_peak_of_every_day(tmp_path, write_day, sizes_mbps):
             assert result["bill"]["origin"] + result["bill"]["trunk"] == pytest.approx(order["monthly_cost"])
 
 
+def order_days(days, **settings):
+    """Return the ordered trunks, the order, and its counts as `count_shortfalls` has them."""
+    topology, order = compute_order(days, OrderSettings(PlannerSettings(), VIDEO, **settings), lambda message: None)
+    return topology.trunks, order, (order.refused_pair_count, order.unprotected_pair_count, order.exceeded_trunk_count)
+
+
+def create_star_day(metro_count, rows):
+    """Two origin sites have a trunk to each metro. `rows` has (time_s, channels, metro from 0, viewer count)."""
+    trunks = [create_trunk(source, target) for source in (0, metro_count + 1) for target in range(1, metro_count + 1)]
+    trunks = [replace(trunk, lease_sizes_mbps=SIZES_MBPS) for trunk in trunks]
+    topology = create_topology([2] * metro_count + [1], trunks)
+    nodes = (*topology.nodes[:-1], replace(topology.nodes[-1], role="origin"))
+    channels = [replace(create_channel(index, 4000), origin=(len(nodes) - 1) * (index // 10)) for index in range(20)]
+    demand = [(time_s, each, 1 + 2 * metro, count) for time_s, indexes, metro, count in rows for each in indexes]
+    return Scenario(replace(topology, nodes=nodes, channels=tuple(channels)), np.array(demand, DEMAND_DTYPE))
+
+
+def test_order_holds_a_day_whose_metros_watch_the_other_origins():
+    days = [create_star_day(2, [(0, range(10), metro, 1), (0, range(10, 20), 1 - metro, 1)]) for metro in range(2)]
+    trunks, _, counts = order_days(days)
+    assert counts == count_shortfalls(days, trunks) == (0, 0, 0)
+
+
+def test_order_holds_more_regional_peaks_than_its_search_plans():
+    days = [create_star_day(8, [(0, range(10), metro, 1)]) for metro in range(8)]
+    trunks, _, counts = order_days(days)
+    assert counts == count_shortfalls(days, trunks) == (0, 0, 0)
+
+
+def test_peaks_include_a_regional_one_that_lasts_for_one_of_a_thousand_rows():
+    rows = [(time_s, range(10), 0, 1 + time_s % 2) for time_s in range(1000)]
+    rows += [(503, range(9), 1, 1), (504, range(9), 1, 0), (700, range(20), 0, 1)]
+    peaks, _ = select_peaks([create_star_day(2, sorted(rows, key=lambda row: row[0]))], VideoSettings())
+    assert [np.bincount(peak.demand["edge"], minlength=4)[[1, 3]].tolist() for peak in peaks] == [[20, 0], [10, 9]]
+
+
+@pytest.mark.parametrize("seed", [16, 20, 26, 30])
+def test_order_holds_the_days_of_a_random_network(seed):
+    """Without a verification, each of these exceeds a commitment, or leaves pairs unprotected within them."""
+    trunks, _, counts = order_days(days := create_random_days(seed))
+    assert counts == count_shortfalls(days, trunks) == (0, 0, 0)
+
+
+@pytest.mark.parametrize("seed", [20, 26])
+def test_order_reports_what_its_verification_does_not_repair(monkeypatch, seed):
+    monkeypatch.setattr(ordering, "_MAX_VERIFICATION_PASS_COUNT", 0)
+    trunks, _, counts = order_days(days := create_random_days(seed))
+    assert counts == count_shortfalls(days, trunks) != (0, 0, 0)
+
+
+@pytest.mark.parametrize("seed", [3, 26, 30])
+def test_budget_of_a_contract_that_holds_the_days_refuses_no_channel(seed):
+    trunks, contract, _ = order_days(days := create_random_days(seed))
+    days = [Scenario(replace(day.topology, trunks=trunks), day.demand) for day in days]
+    _, order, counts = order_days(days, budget=contract.monthly_cost + 1e-6, growth_factor=1.02)
+    assert (order.refused_channels, counts) == ([], (0, 0, 0))
+    assert order.monthly_cost <= contract.monthly_cost + 1e-6
+
+
 def test_origin_trunk_is_removed_if_the_largest_one_holds_its_peak(write_day):
     day = load_scenario(str(write_day("day", 1)))
     settings = OrderSettings(PlannerSettings(), VideoSettings())
-    peaks = _select_peaks([day], settings.video)
+    peaks, _ = select_peaks([day], settings.video)
     search = _OrderSearch(day.topology.trunks, settings, lambda message: None)
     divided = search.raise_commitments(peaks, math.inf, min_kbps=np.array([300_000.0, 20_000, 0, 0]))
     merged = search._lower_commitments(peaks, divided)

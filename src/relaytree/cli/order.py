@@ -91,9 +91,11 @@ def _print_order(order: Order) -> None:
     print(f"\n{trunk_count:,} trunks cost {order.monthly_cost:,.2f} per month, {change:+,.2f} from today's contract.")
     if order.refused_pair_count or order.unprotected_pair_count:
         print(
-            f"Whatever is ordered, up to {order.refused_pair_count:,} pairs are refused and "
+            f"On these commitments, up to {order.refused_pair_count:,} pairs of a peak are refused and "
             f"{order.unprotected_pair_count:,} are unprotected; `relaytree plan` names the reasons."
         )
+    if order.exceeded_trunk_count:
+        print(f"The plan of a peak still exceeds the commitments of {order.exceeded_trunk_count:,} trunks.")
     if channels := order.refused_channels:
         print(
             f"\nAll demand costs {order.unlimited_monthly_cost:,.2f}. Within the budget, {len(channels):,} channels "
