@@ -27,8 +27,28 @@ A session that came from a crashed edge then still waited 1.1 s for its first pl
 *outline*, which has only the stamps, is now a section of its own, and such a session is answered from it. A new session still waits for the
 newest segment: if that takes over 1.5 s, the older ones would be too late for a player that has been promised them.
 
+## The rate
+
+A player in `test_cold_edges_start_from_the_origins_history_and_serve_the_publishers_bytes` waited 0.583 to 0.600 s for older segments, by x264's thread count, against a limit of 0.6 s.
+The planner's grants showed why. Its ten free branches were those of the *median* channel, so a channel of 2.9 Mbit/s beside small ones got 2.6 Mbit/s above its lease.
+And only the origin requested rate for the whole history. Each relay requested it once blocks had queued there.
+
+The test's clip with 11 threads, on virtual time. Each step includes the earlier ones, and the limit for the first answer is 1 s.
+
+| step | slowest first answer | longest wait |
+| --- | ---: | ---: |
+| none | 0.75 s | 0.585 s |
+| ten branches of the largest channel; the answer waits for the whole history | 1.05 s | 0.21 s |
+| a relay requests rate for the blocks that it awaits | 1.05 s; the mean falls from 1.00 s to 0.89 s | 0.21 s |
+| the answer waits for twice as many segments as are pending | 0.91 s | 0.21 s |
+| **it waits for two segments** | 0.75 s | 0.20 s |
+
+With GOPs of 6 s, ffmpeg then had its segments after 1.8 to 2.6 s. So a channel counts as larger by its keyframe interval, up to three times, and that takes under 2 s.
+
+The budget limits the rate of replays, not their volume. The bill rises only while viewers request more than the former budget, by at most ten such branches.
+
 ## Not done
 
-- The planner's budget for keyframe replays limits the rate in a small cluster. The budget for resumes is ten times larger, but the two share one
+- The planner's budget for keyframe replays still limits the rate in a small cluster. The budget for resumes is ten times larger, but the two share one
   debt, so histories would then leave nothing for joins of `stream.ts`.
 - Only the origin answers. A warm edge on the path could, if it kept the stamps beside its parts.

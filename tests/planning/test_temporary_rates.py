@@ -94,6 +94,18 @@ def test_repeated_resumes_keep_the_rate_for_a_few_replays() -> None:
     assert min(bills) > 1.3 and sum(bills) / len(bills) < 1.05 + temporary_rates.FREE_BRANCH_COUNT / CHANNEL_COUNT
 
 
+@pytest.mark.parametrize(("interval_s", "expected_branch_count"), [(2, 10), (6, 30)])
+def test_replays_of_the_largest_channel_keep_their_rate_beside_small_channels(interval_s, expected_branch_count):
+    channels = [replace(create_channel(0, 4000), keyframe_interval_s=interval_s)]
+    channels += [create_channel(index, 100) for index in range(1, 5)]
+    driver = EngineDriver(create_topology([1], [create_trunk(0, 1), create_trunk(1, 0)], channels), [(0, 1)])
+    driver.settle(35.0)
+    (standing_kbps,) = driver.plan.links["limit_kbps"].tolist()
+    measure_bills(driver, [(0, 0, EXCESSIVE_KBPS)] * 10)
+    (limit_kbps,) = driver.plan.links["limit_kbps"].tolist()
+    assert limit_kbps - standing_kbps == pytest.approx(4000 * expected_branch_count, rel=0.05)
+
+
 def test_zapping_leaves_the_budget_for_the_resumes_after_a_heal() -> None:
     requests = [(0, 0, EXCESSIVE_KBPS), (0, 0, 0)] * 20 + [(0, EXCESSIVE_KBPS, 0)]
     assert measure_bills(create_driver(), requests)[-1] > 2.5

@@ -121,9 +121,9 @@ async def start_at_each_edge(session, clip_path):
     return start_durations_s, recordings, reloads, records
 
 
-def test_cold_edges_start_from_the_origins_history_and_serve_the_publishers_bytes(tmp_path):
-    # The frame sizes of x264 depend on its thread count, which by default follows the CPUs. 11 is its maximum here.
-    options = sources.VIDEO_OPTIONS.replace("300k", "2600k") + " -threads 11"
+@pytest.mark.parametrize("thread_count", [6, 11])  # The frame sizes of x264 depend on it.
+def test_cold_edges_start_from_the_origins_history_and_serve_the_publishers_bytes(tmp_path, thread_count):
+    options = sources.VIDEO_OPTIONS.replace("300k", "2600k") + f" -threads {thread_count}"
     clip_path = sources.encode_clip(tmp_path / "clip.ts", 25, options, "640x360")
     result = simulate(tmp_path, 20, start_at_each_edge, clip_path, bitrate_kbps=2900)
     start_durations_s, recordings, reloads, records = result
@@ -415,6 +415,53 @@ def test_channel_list_leads_to_aligned_renditions_and_to_radio(tmp_path, clip_pa
             sources.read_first_decoding_time_s(recordings[key].media[name]) for key in ("sport-high", "sport-low")
         ]
         assert times_s[0] == pytest.approx(times_s[1], abs=0.1)
+
+
+async def open_program_like_ffmpeg(session, clip_path):
+    """Load each rendition's playlist, and then its first two segments. Return the statuses and the first names."""
+    for channel in "sport-high", "sport-low":
+        session.publish(clip_path, channel)
+    await asyncio.sleep(25)
+
+    async def open_program(edge):
+        async with aiohttp.ClientSession(headers={"Range": "bytes=0-"}) as http:
+            urls = await open_session(http, sources.get_index_url(session.cluster, edge, "sport"))
+            playlists = [parse_playlist((await fetch(http, url))[1].decode()) for url in urls]
+            return [
+                (segment.uri, (await fetch(http, urljoin(url, segment.uri)))[0])
+                for url, playlist in zip(urls, playlists, strict=True)
+                for segment in playlist.segments[-3:-1]
+            ]
+
+    return await asyncio.gather(*map(open_program, sources.EDGES))
+
+
+def test_cold_edges_serve_the_listed_segments_of_a_program_with_long_gops(tmp_path):
+    clip_path = sources.encode_clip(tmp_path / "clip.ts", 50, f"{sources.VIDEO_OPTIONS} -g 150")
+    for answers in simulate(tmp_path, 10, open_program_like_ffmpeg, clip_path, keyframe_interval_s=6):
+        assert [status for _, status in answers] == [200] * 4
+        assert abs(int(answers[0][0].removesuffix(".ts")) - int(answers[2][0].removesuffix(".ts"))) <= 1
+
+
+async def time_first_answers(session, clip_path, warm_up_s):
+    session.publish(clip_path)
+    await asyncio.sleep(warm_up_s)
+    durations_s = []
+    for edge in sources.EDGES:
+        start_time_s = time.monotonic()
+        async with aiohttp.ClientSession(headers={"Range": "bytes=0-", "User-Agent": "Lavf/61"}) as http:
+            (url,) = await open_session(http, sources.get_index_url(session.cluster, edge, "news"))
+            for segment in parse_playlist((await fetch(http, url))[1].decode()).segments:
+                assert (await fetch(http, urljoin(url, segment.uri)))[0] == 200
+        durations_s.append(time.monotonic() - start_time_s)
+    return durations_s
+
+
+@pytest.mark.parametrize(("interval_s", "warm_up_s"), [(2, 9.3), (6, 6.3), (6, 25)])
+def test_ffmpeg_has_all_listed_segments_of_a_cold_edge_within_2_s(tmp_path, interval_s, warm_up_s):
+    clip_path = sources.encode_clip(tmp_path / "clip.ts", 35, f"{sources.VIDEO_OPTIONS} -g {25 * interval_s}")
+    durations_s = simulate(tmp_path, 5, time_first_answers, clip_path, warm_up_s, keyframe_interval_s=interval_s)
+    assert max(durations_s) < 2, durations_s
 
 
 async def stop_one_encoder(session, clip_path):

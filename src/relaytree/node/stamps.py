@@ -18,6 +18,7 @@ MAX_SEGMENT_EXCESS_S = 0.49  # A duration, rounded to an integer, must not excee
 MIN_SEGMENT_COUNT = 3  # Chromium's player rejects a shorter live playlist.
 KEYFRAME_START_BYTES = 10 * 188  # Its tables and parameter sets, which a playlist needs before the media.
 PAYLOAD_OFFSET = RECORD_OFFSET + RECORD_HEADER.size
+MIN_TARGET_DURATION_S, MAX_TARGET_DURATION_S = 2, 6
 _SIZE_BYTES = 2
 
 
@@ -57,6 +58,15 @@ class Stamp(msgspec.Struct, frozen=True, array_like=True, omit_defaults=True):
 
 
 _decoder = msgspec.msgpack.Decoder(Stamp)
+
+
+def select_target_duration_s(keyframe_interval_s: float) -> int:
+    return min(max(round(keyframe_interval_s), MIN_TARGET_DURATION_S), MAX_TARGET_DURATION_S)
+
+
+def compute_history_timeout_s(keyframe_interval_s: float) -> float:
+    """After this long, the segments that a cold edge has requested from the origin have left its playlist."""
+    return MIN_SEGMENT_COUNT * select_target_duration_s(keyframe_interval_s)
 
 
 def encode_stamp(stamp: Stamp) -> bytes:

@@ -53,8 +53,6 @@ RETRY_GRACE_S = RECOVERY_BOUND_S / 4
 DISPLACEMENT_DURATION_S = SUSPICION_TIMEOUT_S
 # A stream outlasts a refusal by the plan or a late path for this long, in which every node reports and a move ends.
 REVOCATION_TIMEOUT_S = RECOVERY_BOUND_S
-# After this long, the HLS segments that a cold edge has requested from the origin have left its playlist.
-HISTORY_TIMEOUT_S = 3 * RECOVERY_BOUND_S
 CYCLE_PROBE_INTERVAL_S = 3 * CHECK_INTERVAL_S
 # A join that takes longer asks for its epoch at once. After refusals over a long path, no time would be left for one.
 JOIN_REPORT_DELAY_S = CYCLE_PROBE_INTERVAL_S

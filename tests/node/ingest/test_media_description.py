@@ -23,6 +23,8 @@ def read_first_keyframe(path):
         ("-c:v libx264 -pix_fmt yuv444p -level 3.1 -x264-params cqm=jvt -c:a ac3", (322, 182), "avc1.f4001f,ac-3"),
         ("-c:v libx265 -x265-params log-level=0:level-idc=3.1 -c:a eac3", (854, 482), "hvc1.1.6.L93.90,ec-3"),
         ("-c:v libx265 -x265-params log-level=0:level-idc=3:temporal-layers=1 -an", (320, 180), "hvc1.1.6.L90.90"),
+        ("-c:v libx264 -level 3.0 -c:a ac3 -mpegts_flags system_b", (320, 180), "avc1.64001e,ac-3"),
+        ("-c:v libx264 -level 3.0 -c:a eac3 -mpegts_flags system_b", (320, 180), "avc1.64001e,ec-3"),
         ("-vn -c:a aac", (0, 0), "mp4a.40.2"),
         ("-c:v mpeg2video -c:a aac", (0, 0), ""),
         ("-c:v libx264 -c:a libopus", (320, 180), ""),

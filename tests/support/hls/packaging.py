@@ -33,16 +33,19 @@ def list_pictures(duration_s, fps=25.0, gop=50, start_s=1.4):
 class Origin:
     """Channels 0 and 1 are renditions of a program."""
 
-    def __init__(self, keyframe_interval_s=2):
-        channels = tuple(Channel(name, 0, 500, 25, keyframe_interval_s, 8, program="sport") for name in ("high", "low"))
-        plan, programs = NodePlan("origin"), {}
-        plan.apply_update(
-            NodeUpdate(
-                1, "hash", None, directory=encode_directory(Directory((Node("origin", 0, "origin", 1),), channels))
-            )
-        )
-        self.numberings = [SegmentNumbering(plan, channel, programs) for channel in (0, 1)]
+    def __init__(self, keyframe_interval_s=2, program_names=("sport", "sport"), fps=25):
+        self._plan, programs, self._declaration = NodePlan("origin"), {}, (500, fps, keyframe_interval_s, 8)
+        self.apply_programs(program_names)
+        self.numberings = [SegmentNumbering(self._plan, channel, programs) for channel in (0, 1)]
         self.frames, self.publishers = ([], []), [object(), object()]
+
+    def apply_programs(self, program_names):
+        channels = tuple(
+            Channel(name, 0, *self._declaration, program=program)
+            for name, program in zip(("high", "low"), program_names, strict=True)
+        )
+        directory = encode_directory(Directory((Node("origin", 0, "origin", 1),), channels))
+        self._plan.apply_update(NodeUpdate((self._plan.epoch or 0) + 1, "hash", None, directory=directory))
 
     def publish(self, picture, time_s, channel=0, packet_count=1, payload=b""):
         frames, time_us = self.frames[channel], round(1e6 * (START_TIME_S + time_s))
@@ -85,7 +88,8 @@ def create_packager():
 def read_resource(packager, name, player_position=(0, False)):
     content = packager.find_content(request := parse_request(name, player_position))
     if content and name.endswith(".m3u8") and not packager._former_windows:  # The cache must change no playlist.
-        assert content.chunks == [render_media_playlist(packager._window, (), request.format)]
+        view = packager._select_view(packager._window, request)
+        assert content.chunks == [render_media_playlist(packager._window, (), request.format, view)]
     return content and b"".join(content.chunks)
 
 

@@ -22,7 +22,7 @@ HEVC_OPTIONS = (
 )
 
 
-def create_scenario(viewer_egress_mbps=None, bitrate_kbps=450, fps=FPS) -> Scenario:
+def create_scenario(viewer_egress_mbps=None, bitrate_kbps=450, fps=FPS, keyframe_interval_s=2) -> Scenario:
     """Both origins reach the metro of `EDGES` only through a transit site. Each has demand for the first channel."""
     sites = tuple(Site(name, 0.5, 0.01) for name in ("east", "west", "transit", "metro"))
     nodes = (
@@ -34,9 +34,9 @@ def create_scenario(viewer_egress_mbps=None, bitrate_kbps=450, fps=FPS) -> Scena
     trunks = tuple(Trunk(*pair, 8, 1, 400) for ends in ((0, 2), (1, 2), (2, 3)) for pair in (ends, ends[::-1]))
     channels = (
         Channel("records", 0, 200, FPS, 1, 4),
-        Channel("news", 0, bitrate_kbps, fps, 2, 8, backup_origin=1),
-        Channel("sport-high", 0, bitrate_kbps, FPS, 2, 8, backup_origin=1, program="sport"),
-        Channel("sport-low", 0, 250, FPS, 2, 8, backup_origin=1, program="sport"),
+        Channel("news", 0, bitrate_kbps, fps, keyframe_interval_s, 8, backup_origin=1),
+        Channel("sport-high", 0, bitrate_kbps, FPS, keyframe_interval_s, 8, backup_origin=1, program="sport"),
+        Channel("sport-low", 0, 250, FPS, keyframe_interval_s, 8, backup_origin=1, program="sport"),
         Channel("radio 1", 0, 160, 5, 1, 1),
     )
     demand = np.zeros(len(EDGES), DEMAND_DTYPE)

@@ -58,6 +58,10 @@ def parse_audio_header(header: bytes) -> AudioFormat | None:
     return AudioFormat("eac3", _AC3_SAMPLE_RATES[rate_index], 256 * (1, 2, 3, 6)[header[4] >> 4 & 3], header[4] & 15)
 
 
+def is_mpeg_audio(header: bytes | None) -> bool:
+    return header is not None and _MPEG_SYNC.match(header) is not None
+
+
 def pad_audio_header(header: bytes) -> bytes:
     """Return a stand-in for the frame that begins with the valid `header`. Only E-AC-3 needs the exact size."""
     if not _AC3_SYNC.match(header) or header[5] >> 3 <= 8:
@@ -84,6 +88,11 @@ class AudioTracker:
         self._former_header = b""  # The latest `_header`, also after a reset.
         self._sampled_format: AudioFormat | None = None  # Of the latest header.
         self._is_reset = self._is_sample_due = self._was_unknown = False
+
+    @property
+    def codec_name(self) -> str:
+        """Empty until a header has been read."""
+        return "" if self._format is None else self._format.codec_name
 
     def select_stream(self, pid: int, stream_type: int) -> None:
         if (pid, stream_type) != (self._pid, self._stream_type):

@@ -1,10 +1,10 @@
 """Where an origin cuts a channel into HLS segments and parts, and which numbers they get (sans-I/O).
 
 A *timeline* is a run of continuous timestamps, with one discontinuity index. The renditions of a program share it: the
-first to reach a segment boundary records it, and the others follow. While an origin stays active its numbers are
-consecutive. One that becomes active starts both counters at its wall clock, which advances faster than any counter.
-So it needs nothing from its predecessor, and repeats no number of one that a partition keeps running.
-See journal/hls-numbering.md.
+first to reach a segment boundary records it, and the others follow. An audio-only rendition records none beside one
+with video, which could not follow. While an origin stays active its numbers are consecutive. One that becomes active
+starts both counters at its wall clock, which advances faster than any counter. So it needs nothing from its
+predecessor, and repeats no number of one that a partition keeps running. See journal/hls-numbering.md.
 """
 
 import math
@@ -18,21 +18,24 @@ from relaytree.node.ingest.media_description import MediaDescription, describe_k
 from relaytree.node.stamps import (
     LONG_PART_TARGET_US,
     MAX_SEGMENT_EXCESS_S,
+    MAX_TARGET_DURATION_S,
     SHORT_PART_TARGET_US,
     Rendition,
     Stamp,
     encode_stamp,
+    select_target_duration_s,
 )
 
 # Counting half seconds from 2023 keeps the numbers below 2^31 until 2057. Some players hold them in 32 bits.
 _COUNTER_START_US, _COUNTER_INTERVAL_US = 1_672_531_200_000_000, 500_000
-_MIN_TARGET_DURATION_S, _MAX_TARGET_DURATION_S = 2, 6
 _MIN_SHORT_PART_FPS = 14
+_MIN_PART_SHARE = 0.85  # Of the part target duration (RFC 8216bis, 4.4.4.9).
 _TIMESTAMP_PERIOD_S = 2**33 / 90_000
 _MIN_JUMP_S = 1.0  # A longer step between two timestamps is a discontinuity, unless pictures are that rare.
 _MAX_FIRST_STEP_S = 12.0
 _ALIGNMENT_TOLERANCE_S = 0.2  # The decoding times of aligned keyframes differ by their encoders' reordering delays.
 _MAX_RENDITION_SKEW_S = 10.0
+_MAX_AUDIO_LEAD_S = _MAX_RENDITION_SKEW_S / 2  # Video that is further behind is taken for absent.
 _ROUNDING_TOLERANCE_S = 0.01
 _BOUNDARY_COUNT = 16
 _KEYFRAME_SAMPLE_COUNT = 8
@@ -54,6 +57,23 @@ class _Timeline:
     # The latest keyframe at which a rendition has begun no segment, and that rendition's channel.
     skipped_keyframe: tuple[float, int] = (-math.inf, 0)
     boundaries: deque[_Boundary] = field(default_factory=lambda: deque(maxlen=_BOUNDARY_COUNT))
+    video_position_s: float = -math.inf  # Of the latest segment that a rendition with video has begun.
+
+    def estimate_boundary_s(self, segment_index: int, target_duration_s: float) -> float:
+        """Return the position at which `segment_index` has begun, or will if the latest duration repeats."""
+        boundaries, newest = self.boundaries, self.boundaries[-1]
+        if segment_index <= newest.segment_index:
+            return next(boundary.position_s for boundary in boundaries if boundary.segment_index >= segment_index)
+        duration_s = newest.position_s - boundaries[-2].position_s if len(boundaries) > 1 else target_duration_s
+        return newest.position_s + (segment_index - newest.segment_index) * duration_s
+
+    def add_video(self, position_s: float, is_keyframe: bool, target_duration_s: float) -> None:
+        """The first rendition with video joins at `position_s`. Its boundaries replace later ones of the audio."""
+        first, newest, self.skipped_keyframe = self.boundaries[0], self.boundaries[-1], (-math.inf, 0)
+        if position_s < newest.position_s:
+            index = newest.segment_index - round((newest.position_s - position_s) / target_duration_s)
+            self.boundaries.clear()
+            self.boundaries.append(_Boundary(max(index, first.segment_index), position_s, is_keyframe))
 
     def find_position_s(self, timestamp_s: float) -> float:
         """Return the position of `timestamp_s` that is nearest to the newest boundary. Timestamps wrap."""
@@ -72,6 +92,13 @@ class _Timeline:
             self.boundaries.append(_Boundary(newest.segment_index + number, boundary_s, is_keyframe))
 
 
+def _select_part_target_us(fps: float) -> int:
+    """Short parts require that a whole number of pictures nearly fills one."""
+    picture_count = fps * SHORT_PART_TARGET_US / 1e6
+    is_short = fps >= _MIN_SHORT_PART_FPS and math.floor(picture_count) >= _MIN_PART_SHARE * picture_count
+    return SHORT_PART_TARGET_US if is_short else LONG_PART_TARGET_US
+
+
 class Program:
     """What the renditions of one program share. A channel without a program has its own."""
 
@@ -82,7 +109,7 @@ class Program:
 
     def list_renditions(self, time_us: int) -> tuple[Rendition, ...]:
         """Return those that have begun a segment recently."""
-        min_time_us = time_us - 1e6 * (_MAX_TARGET_DURATION_S + 1)
+        min_time_us = time_us - 1e6 * (MAX_TARGET_DURATION_S + 1)
         return tuple(rendition for rendition, update_us in self.renditions.values() if update_us > min_time_us)
 
 
@@ -92,7 +119,7 @@ class SegmentNumbering:
     def __init__(self, plan: NodePlan, channel: int, programs: dict[str, Program]) -> None:
         self._plan, self._channel, self._programs = plan, channel, programs
         self.audio = AudioTracker()  # It also needs the frames without a decoding time.
-        self._program = Program()
+        self._program, self._program_name = Program(), ""
         self._timeline: _Timeline | None = None
         self._publisher: object = None
         self._position_time_us = 0  # The arrival of the picture at `_position_s`.
@@ -135,7 +162,7 @@ class SegmentNumbering:
         if is_keyframe:
             self._description = describe_keyframe(payload)
             self.audio.select_stream(*self._description.audio_stream)
-            is_continuous = is_continuous and not self._should_follow_program(time_us)
+            is_continuous &= self._program_name == self._get_program_name() and not self._should_follow_program(time_us)
         if not is_continuous:
             self.audio.reset_format()
         self.audio.add_payload(payload)
@@ -159,24 +186,32 @@ class SegmentNumbering:
         """Join the program's timeline if the timestamp fits it, or else start one. Return whether it has changed."""
         plan, previous = self._plan, self._timeline
         definition = plan.directory.channels[self._channel]
-        self._program = program = self._programs.setdefault(definition.program or definition.name, Program())
+        self._program_name = self._get_program_name()
+        program = self._programs.setdefault(self._program_name, Program())
         self._publisher, self._step_s, self._max_step_s = publisher, 0.0, _MAX_FIRST_STEP_S
         self._keyframe_intervals_s.clear()
         self._keyframe_intervals_s.append(definition.keyframe_interval_s)
         timeline = program.timeline
         if timeline is not None and timeline.epoch < plan.get_assignment(self._channel).epoch:
             timeline = None  # Another origin may have numbered the channel since then.
+        if program is not self._program:
+            self._program.renditions.pop(self._channel, None)
+            if timeline and previous and timeline.discontinuity_index <= previous.discontinuity_index:
+                timeline = None  # The counters of its new program are behind its own.
+            self._program = program
         if previous is None or timeline is None:
-            declared_s = round(definition.keyframe_interval_s)
-            self._target_duration_s = min(max(declared_s, _MIN_TARGET_DURATION_S), _MAX_TARGET_DURATION_S)
-        is_motion_video = self._description.width and definition.fps >= _MIN_SHORT_PART_FPS
-        self._part_target_us = SHORT_PART_TARGET_US if is_motion_video else LONG_PART_TARGET_US
+            self._target_duration_s = select_target_duration_s(definition.keyframe_interval_s)
+        self._part_target_us = _select_part_target_us(definition.fps if self._description.width else 0.0)
         if timeline is not None and self._can_join(timeline, time_us):
             self._position_s = timeline.find_position_s(self._timestamp_s)
-            timeline.extend_boundaries(self._position_s, is_keyframe, self._target_duration_s)
+            if not (self._description.is_audio_only or self._has_video(timeline)):
+                timeline.add_video(self._position_s, is_keyframe, self._target_duration_s)
+            if not (self._description.is_audio_only and self._has_video(timeline)):
+                timeline.extend_boundaries(self._position_s, is_keyframe, self._target_duration_s)
         else:
             if timeline is None:
-                index = max((time_us - _COUNTER_START_US) // _COUNTER_INTERVAL_US, program.last_segment_index + 1)
+                index = (time_us - _COUNTER_START_US) // _COUNTER_INTERVAL_US
+                index = max(index, program.last_segment_index + 1, self._segment_index + 1)
                 timeline = _Timeline(index, plan.epoch or 0, time_us, self._timestamp_s)
             else:
                 index, start_time_us = program.last_segment_index + 1, max(time_us, self._compute_time_us(1))
@@ -185,6 +220,18 @@ class SegmentNumbering:
             program.timeline, self._position_s = timeline, 0.0
         self._timeline, self._keyframe_position_s, self._position_time_us = timeline, self._position_s, time_us
         return timeline is not previous
+
+    def _get_program_name(self) -> str:
+        definition = self._plan.directory.channels[self._channel]
+        return definition.program or definition.name
+
+    def _has_video(self, timeline: _Timeline) -> bool:
+        """Return whether a rendition with video has begun a segment of `timeline` recently."""
+        return self._position_s < timeline.video_position_s + self._target_duration_s + _MAX_AUDIO_LEAD_S
+
+    def _follows_video(self) -> bool:
+        assert self._timeline is not None
+        return self._description.is_audio_only and self._has_video(self._timeline)
 
     def _should_follow_program(self, time_us: int) -> bool:
         """Return whether another rendition has begun a later timeline, as when it came to this origin later."""
@@ -219,6 +266,10 @@ class SegmentNumbering:
             return False
         if duration_s + self._step_s > self._get_max_duration_s():
             return True
+        if self._follows_video():
+            assert self._timeline is not None
+            boundary_s = self._timeline.estimate_boundary_s(self._segment_index + 1, self._target_duration_s)
+            return is_keyframe and self._position_s + self._step_s / 2 >= boundary_s
         if (boundary := self._find_next_boundary()) is not None:
             if is_keyframe:
                 return self._position_s >= boundary.position_s - _ALIGNMENT_TOLERANCE_S
@@ -245,15 +296,19 @@ class SegmentNumbering:
         assert self._timeline is not None
         program, boundaries, position_s = self._program, self._timeline.boundaries, self._position_s
         index = max(self._segment_index + 1, boundaries[0].segment_index)
-        for boundary in boundaries:
+        follows_video = self._follows_video()
+        for boundary in () if follows_video and self._step_s else boundaries:  # Audio catches up by short segments.
             if boundary.position_s <= position_s + _ALIGNMENT_TOLERANCE_S:
                 index = max(index, boundary.segment_index)
-        if index > boundaries[-1].segment_index:
+        if index > boundaries[-1].segment_index and not follows_video:
             boundaries.append(_Boundary(index, position_s, is_keyframe))
+        if not self._description.is_audio_only:
+            self._timeline.video_position_s = max(self._timeline.video_position_s, position_s)
         self._segment_index, self._part_index, self._segment_position_s = index, 0, position_s
         self._is_independent, self._segment_start_bytes = is_keyframe, total_bytes
         program.last_segment_index = max(program.last_segment_index, index)
-        rendition = Rendition(self._channel, *self._description[:3], *self._find_rates())
+        codecs = self._description.get_codecs(self.audio.codec_name)
+        rendition = Rendition(self._channel, codecs, *self._description[1:3], *self._find_rates())
         program.renditions[self._channel] = rendition, time_us
         details = self._target_duration_s, self._part_target_us, is_discontinuity, program.list_renditions(time_us)
         return encode_stamp(Stamp(*self._start_part(), self.audio.start_segment(), *details))

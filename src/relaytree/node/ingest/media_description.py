@@ -11,7 +11,8 @@ from relaytree.node.ingest.mpegts_stream_types import StreamKind
 from relaytree.node.ingest.mpegts_tables import TableVersions
 
 _MAX_HEADER_BYTES = 24 * PACKET_SIZE
-_AUDIO_CODECS = {0x03: "mp4a.40.34", 0x04: "mp4a.40.34", 0x0F: "mp4a.40.2", 0x81: "ac-3", 0x87: "ec-3"}
+MP2_CODEC, _MP3_CODEC = "mp4a.40.33", "mp4a.40.34"
+_AUDIO_CODECS = {0x03: _MP3_CODEC, 0x04: _MP3_CODEC, 0x0F: "mp4a.40.2", 0x81: "ac-3", 0x87: "ec-3"}
 _H264_CHROMA_PROFILES = frozenset({44, 83, 86, 100, 110, 118, 122, 128, 134, 135, 138, 139, 244})
 # By chroma_format_idc: the luma samples in one unit of a cropping offset, horizontally and vertically.
 _CROP_UNITS = {0: (1, 1), 1: (2, 2), 2: (2, 1), 3: (1, 1)}
@@ -22,6 +23,11 @@ class MediaDescription(NamedTuple):
     width: int
     height: int
     audio_stream: tuple[int, int] = (0, 0)  # The PID and the stream_type of the first one.
+    is_audio_only: bool = False
+
+    def get_codecs(self, audio_codec_name: str) -> str:
+        """`audio_codec_name` is from a frame of the first audio stream. A PMT does not tell MP2 from MP3."""
+        return self.codecs.replace(_MP3_CODEC, MP2_CODEC) if audio_codec_name == "mp2" else self.codecs
 
 
 class _BitReader:
@@ -128,7 +134,8 @@ def describe_keyframe(payload: bytes) -> MediaDescription:
         video = _describe_video(streams[0].codec, headers)
         codecs.insert(0, video.codecs)
     codecs_text = ",".join(dict.fromkeys(codecs)) if all(codecs) else ""
-    return MediaDescription(codecs_text, video.width, video.height, *audio_streams[:1])
+    is_audio_only = bool(audio_streams) and not streams[0].is_video
+    return MediaDescription(codecs_text, video.width, video.height, (*audio_streams, (0, 0))[0], is_audio_only)
 
 
 def _describe_video(stream_type: int, headers: bytes) -> MediaDescription:

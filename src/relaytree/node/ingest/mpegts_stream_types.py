@@ -28,18 +28,26 @@ _KIND_BY_REGISTRATION = (
     | dict.fromkeys([b"CUEI", b"ID3 ", b"KLVA", b"VANC"], StreamKind.DATA)
 )
 _REGISTRATION_TAG = 0x05
+# DVB signals AC-3 and E-AC-3 by a descriptor. Their codec is the stream_type that ATSC gives them.
+_CODEC_BY_DESCRIPTOR_TAG, _CODEC_BY_REGISTRATION = {0x6A: 0x81, 0x7A: 0x87}, {b"AC-3": 0x81, b"EAC3": 0x87}
 
 
 def identify_stream(stream_type: int, descriptors: bytes) -> tuple[StreamKind, int]:
-    """Return the kind and the codec, which is `stream_type` or `AV1_CODEC`."""
-    kind, offset = _KIND_BY_STREAM_TYPE.get(stream_type), 0
+    """Return the kind and the codec, which is a stream_type or `AV1_CODEC`."""
+    kind, codec, offset = _KIND_BY_STREAM_TYPE.get(stream_type), stream_type, 0
     while kind is None and offset + 2 <= len(descriptors):
         tag, identifier = descriptors[offset], descriptors[offset + 2 : offset + 6]
         if tag == _REGISTRATION_TAG and identifier == b"AV01":
             return StreamKind.VIDEO, AV1_CODEC
-        kind = _KIND_BY_REGISTRATION.get(identifier) if tag == _REGISTRATION_TAG else _KIND_BY_DESCRIPTOR_TAG.get(tag)
+        if tag == _REGISTRATION_TAG:
+            kind, codec = _KIND_BY_REGISTRATION.get(identifier), _CODEC_BY_REGISTRATION.get(identifier, stream_type)
+        else:
+            kind, codec = _KIND_BY_DESCRIPTOR_TAG.get(tag), _CODEC_BY_DESCRIPTOR_TAG.get(tag, stream_type)
         offset += 2 + descriptors[offset + 1]
-    return StreamKind.UNKNOWN if kind is None else kind, stream_type
+    while codec != stream_type and offset + 2 <= len(descriptors):  # E-AC-3 can also be registered as AC-3.
+        codec = _CODEC_BY_DESCRIPTOR_TAG.get(descriptors[offset], codec)
+        offset += 2 + descriptors[offset + 1]
+    return StreamKind.UNKNOWN if kind is None else kind, codec
 
 
 def identify_pes_packet(payload: bytes) -> StreamKind:

@@ -29,7 +29,8 @@ from relaytree.node.workers.messages import READ_WINDOW_BYTES
 REQUEST_PREFIXES = (b"GET /v1/hls/", b"HEAD /v1/hls/")
 # The groups are the method, the session, the channel, the resource, and the minor version. Only a playlist has a query.
 _REQUEST_LINE = re.compile(
-    r"(GET|HEAD) /v1/hls/([\w-]+)/([^/? ]+)/([\d.-]+(?:ts|m4s|mp4)|[^/ ]+)(?:\?\S*)? HTTP/1\.([01])\r\n", re.ASCII
+    r"(GET|HEAD) /v1/hls/([\w-]+)/([^/? ]+)/([\d.-]+(?:ts|m4s|mp4)|[^/? ]+(?:\?\S*)?)(?:\?\S*)? HTTP/1\.([01])\r\n",
+    re.ASCII,
 )
 # The usual resources. `_REQUEST_LINE` reads each of them unchanged.
 _PLAIN_RESOURCE = re.compile(rb"[\d.-]+(?:ts|m4s|mp4)|[\w-]+\.m3u8(?:\?[\w=&]*)?")

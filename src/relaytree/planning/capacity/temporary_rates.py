@@ -9,6 +9,7 @@ from numpy.typing import NDArray
 
 from relaytree.model.plan import sort_distinct
 from relaytree.model.rate_requests import Purpose, RateRequest
+from relaytree.model.topology import Channel
 from relaytree.planning.tables.network import Network
 from relaytree.planning.tables.state import NO_LINK
 
@@ -24,8 +25,10 @@ _GRANT_DURATION_S = 1.0
 # A cluster with few channels may exceed the share, or it could not replay even one: its budget is that of a standing
 # bill of this many times its most expensive requested branch.
 _MIN_BRANCH_COUNT = 20
-# Beside their share, viewers always get this many of those branches, at which three replays at a time are in time.
+# Beside their share, viewers always get this many branches of the largest channel, so that three replays are in time.
 FREE_BRANCH_COUNT = 10
+# A replay grows with the keyframe interval. So a channel with a longer one counts as that much larger, up to a limit.
+_USUAL_KEYFRAME_INTERVAL_S, _MAX_REPLAY_FACTOR = 2.0, 3.0
 # The columns of limits and rates are the purposes, and then the speculative request.
 _PURPOSES = tuple(Purpose)
 _SPECULATIVE_COLUMN = len(Purpose)
@@ -45,6 +48,8 @@ class TemporaryRates:
         self._viewer_keys, self._viewer_kbps = np.empty(0, np.int64), np.empty(0)
         self._viewer_share = self._debt_s = self._stream_share = self._stream_debt_s = 0.0
         self._update_time_s: float | None = None
+        self._channels: tuple[Channel, ...] = ()
+        self._replay_factors = np.empty(0)  # Of `_channels`.
 
     def record_requests(self, source: int, requests: dict[int, RateRequest]) -> tuple[bool, set[Purpose]]:
         """Replace the requests of `source`. Return whether they have changed, and the purposes that have risen."""
@@ -105,7 +110,7 @@ class TemporaryRates:
         old_viewer_kbps[keys.searchsorted(self._viewer_keys)] = self._viewer_kbps
         limits_kbps *= (rows != NO_LINK)[:, None]
         granted_kbps = np.diff(np.maximum.accumulate(np.column_stack([ledger["lease_kbps"], limits_kbps]), axis=1))
-        free_cost = FREE_BRANCH_COUNT * branch_cost
+        free_cost = FREE_BRANCH_COUNT * self._find_max_replay_kbps(network) * float(prices.max())
         self._limit_viewer_rates(granted_kbps, prices, standing_bill, free_cost)
         if granted_kbps[:, _SPECULATIVE_COLUMN].any():
             _limit_speculative_rates(network, rows, granted_kbps)
@@ -122,6 +127,12 @@ class TemporaryRates:
         for source, target, limit_kbps in zip(*columns.tolist(), strict=True):
             grants.setdefault(source, {})[target] = limit_kbps
         return grants
+
+    def _find_max_replay_kbps(self, network: Network) -> float:
+        if (channels := network.topology.channels) is not self._channels:
+            intervals_s, self._channels = np.array([channel.keyframe_interval_s for channel in channels]), channels
+            self._replay_factors = (intervals_s / _USUAL_KEYFRAME_INTERVAL_S).clip(1.0, _MAX_REPLAY_FACTOR)
+        return float((network.state.channels["rate_kbps"] * self._replay_factors).max())
 
     def _limit_stream_rates(self, rates_kbps: NDArray[np.float64], prices: NDArray[np.float64], bill: float) -> None:
         """Lower `rates_kbps` to the budget of running streams, like `_limit_viewer_rates`."""

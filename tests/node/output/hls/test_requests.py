@@ -101,6 +101,13 @@ async def serve_edge(payloads, worker_count=0, certificate=None, client_context=
             publisher.cancel()
 
 
+async def test_query_with_a_slash_keeps_its_directives(payloads):
+    async with serve_edge(payloads) as edge:
+        url = f"{edge.url}?referrer=a/b&_HLS_msn={10**11}"
+        status, body = await fetch(edge.http, url)
+        assert status == 400 and b"_HLS_msn" in body
+
+
 @pytest.mark.parametrize("worker_count", [0, 1])
 @pytest.mark.parametrize("uses_tls", [False, True])
 async def test_blocked_requests_get_the_next_part(payloads, tmp_path, monkeypatch, worker_count, uses_tls):

@@ -5,10 +5,13 @@ import random
 
 import pytest
 
+from relaytree.model.records import KEYFRAME_FLAG
 from relaytree.node.core.buffers.segment_history import SegmentHistory, take_section
-from relaytree.node.interface import HistoryOutline
+from relaytree.node.interface import RECORD_OFFSET, HistoryOutline
 from relaytree.node.output.hls import window
 from relaytree.node.output.hls.packager import Packager
+from relaytree.node.output.hls.playlists import PlaylistFormat
+from relaytree.node.workers.hls_messages import NO_POSITION
 from relaytree.runtime.http import HttpError
 from tests.support.hls.clients import check_recordings, parse_playlist
 from tests.support.hls.packaging import (
@@ -21,6 +24,8 @@ from tests.support.hls.packaging import (
     read_resource,
     record_edge,
 )
+
+RUNNING_POSITION = 1, False  # Of a player that has fetched media.
 
 
 def collect_segments(recording):
@@ -174,14 +179,14 @@ def test_history_lets_an_edge_start_at_any_keyframe(gop):
             packager.add_outline(HistoryOutline(*take_section(data := bytearray(history.encode_history(start + 1)))))
             assert not packager.is_startable and read_resource(packager, "media.m3u8")
             packager.add_segment_frames(take_section(data)[0])
-            assert packager.is_startable
+            assert packager.is_startable == (not data) and packager.prepare_start(PlaylistFormat(is_for_script=True))
             text = read_resource(packager, "media.m3u8")
             names = [segment.uri for segment in parse_playlist(text.decode()).segments if segment.uri]
             assert (read_resource(packager, names[0]) is None) == bool(data) == (gop <= 50)
             assert read_resource(packager, names[-1]) == whole.media[names[-1]]
             while data:
                 packager.add_segment_frames(take_section(data)[0])
-            assert read_resource(packager, "media.m3u8") == text
+            assert packager.is_startable and read_resource(packager, "media.m3u8") == text
             assert [read_resource(packager, name) for name in names] == [whole.media[name] for name in names]
     assert take_section(bytearray(history.encode_history(len(frames) - 25 * (10 if gop <= 50 else 22)))) == ([], 0)
 
@@ -244,12 +249,12 @@ def test_end_of_a_publication_lists_the_same_last_pictures_as_a_later_discontinu
         for packager in ended, recently_ended, unaware:
             packager.write_frame(frame)
         if index >= picture_count:
-            for name in "media.m3u8", "segments.m3u8":
-                assert read_resource(recently_ended, name) == read_resource(unaware, name)
+            for name, position in itertools.product(("media.m3u8", "segments.m3u8"), (NO_POSITION, RUNNING_POSITION)):
+                assert read_resource(recently_ended, name, position) == read_resource(unaware, name, position)
             assert read_resource(ended, "media.m3u8") == read_resource(unaware, "media.m3u8")
             # A short last segment that has been listed with its media cannot become a gap.
-            expected = read_resource(unaware, "segments.m3u8").replace(b"#EXT-X-GAP\n", b"", 1)
-            assert read_resource(ended, "segments.m3u8") == expected
+            expected = read_resource(unaware, "segments.m3u8", RUNNING_POSITION).replace(b"#EXT-X-GAP\n", b"", 1)
+            assert read_resource(ended, "segments.m3u8", RUNNING_POSITION) == expected
     for name in last_name, *list_media_names(read_playlist(ended)):
         assert read_resource(ended, name) == read_resource(unaware, name)
     assert ended.is_startable
@@ -331,7 +336,7 @@ def start_with_newest_segment(frames):
 
 def test_segments_that_a_slow_history_lacks_leave_the_playlist():
     packager = start_with_newest_segment(frames := Origin().publish_all(list_pictures(24.2)))
-    first_names = list_media_names(read_playlist(packager))
+    first_names = list_media_names(read_playlist(packager, "media.m3u8"))
     for frame in frames[501:]:
         packager.write_frame(frame)
     names = list_media_names(read_playlist(packager))
@@ -341,8 +346,103 @@ def test_segments_that_a_slow_history_lacks_leave_the_playlist():
         read_resource(packager, first_names[1])
 
 
-@pytest.mark.xfail(reason="TL8", strict=True, raises=AssertionError)
 def test_first_playlist_of_a_cold_edge_has_only_segments_that_arrive():
     packager = start_with_newest_segment(Origin().publish_all(list_pictures(21)))
-    names = list_media_names(read_playlist(packager))
-    assert not packager.is_startable or all(read_resource(packager, name) for name in names)
+    playlist_formats = PlaylistFormat(is_local=True), PlaylistFormat()
+    assert not any(map(packager.prepare_start, playlist_formats)) and read_resource(packager, "segments.m3u8") is None
+    packager.is_history_late = True
+    assert all(map(packager.prepare_start, playlist_formats)) and not packager.is_startable
+    for playlist_format in playlist_formats:
+        (name,) = list_media_names(read_playlist(packager, playlist_format.name))
+        assert read_resource(packager, name)
+
+
+def test_playlist_without_parts_has_no_placeholder():
+    packager = create_packager()
+    for frame in Origin().publish_all(list_pictures(1)):
+        packager.write_frame(frame)
+    assert read_playlist(packager, "media.m3u8").segments[0].gap_tag and not read_resource(packager, "segments.m3u8")
+
+
+@pytest.mark.parametrize("gop", [50, 100, 150, 250])
+def test_new_channel_starts_after_6_s_with_any_gop(gop):
+    packager = create_packager()
+    for index, frame in enumerate(Origin(gop / 25).publish_all(list_pictures(7, gop=gop))):
+        packager.write_frame(frame)
+        assert packager.prepare_start(PlaylistFormat(is_local=True)) == (index >= 150)
+    assert all(read_resource(packager, name) for name in list_media_names(read_playlist(packager)))
+
+
+def read_first_picture_number(packager, name):
+    return int.from_bytes(read_resource(packager, name)[3 * 188 - 4 : 3 * 188])
+
+
+@pytest.mark.parametrize("declared_interval_s", [2, 10])
+def test_players_start_at_a_keyframe_of_a_split_gop_and_keep_their_segments(declared_interval_s):
+    packager, starts = create_packager(), []
+    for index, frame in enumerate(Origin(declared_interval_s).publish_all(list_pictures(70, gop=250))):
+        packager.write_frame(frame)
+        if index % 15 or not packager.is_startable:
+            continue
+        name = list_media_names(read_playlist(packager))[-3]
+        starts.append((index, number := read_first_picture_number(packager, name)))
+        assert not number % 250
+        # A player in real time has requested its present segment, and finds the next one listed.
+        playlist = read_playlist(packager, player_position=RUNNING_POSITION)
+        listed_number = read_first_picture_number(packager, list_media_names(playlist)[0])
+        assert all(listed_number <= first + index - start + 25 * playlist.target_duration for start, first in starts)
+        playlist = read_playlist(packager, "media.m3u8?other_edge=1")
+        offset_s = playlist.start.time_offset + 0.25  # The tolerance of hls.js.
+        segment = next(each for each in playlist.segments if (offset_s := offset_s - (each.duration or 7)) < 0)
+        assert not read_first_picture_number(packager, segment.uri or segment.parts[0].uri) % 250
+        assert read_playlist(packager, "media.m3u8?other_edge=1", RUNNING_POSITION).start is None
+
+
+@pytest.mark.parametrize("hole_s", [-1.0, 0.4, 3.0])
+def test_first_playlist_of_the_next_origin_continues_the_players_dates(hole_s):
+    packager, successor = create_packager(), Origin()
+    successor.numberings[0]._segment_index = 10**9
+    for frame in Origin().publish_all(list_pictures(13)):
+        packager.write_frame(frame)
+    last_index, texts = read_playlist(packager).media_sequence + 4, []
+    for index, picture in enumerate(list_pictures(5)):
+        successor.publish(picture, 13 + hole_s + index / 25)
+        packager.write_frame(successor.frames[0][-1])
+        texts.append(read_resource(packager, "media.m3u8", (last_index, False)).decode())
+    former = parse_playlist(texts[0]).segments[-1]
+    playlist = next(each for each in map(parse_playlist, texts) if each.media_sequence > last_index)
+    assert former.uri == f"{last_index}.ts" and len(list_media_names(playlist)) == 2
+    step_s = (playlist.segments[0].program_date_time - former.program_date_time).total_seconds()
+    assert step_s == pytest.approx(former.duration, abs=0.002)
+
+
+@pytest.mark.parametrize("seed", range(8))
+def test_edges_that_join_at_different_times_serve_the_same_playlists_and_bytes(seed):
+    generator, origin, history = random.Random(seed), Origin(), SegmentHistory()
+    gop = generator.choice([25, 48, 50, 125, 250])
+    for _ in range(3):
+        origin.publishers[0] = object()
+        pictures = list_pictures(generator.uniform(20, 30), gop=gop)
+        freeze_index = generator.randrange(1, len(pictures))
+        del pictures[freeze_index : freeze_index + generator.choice([0, 20, 40])]
+        frames = origin.publish_all(pictures)
+    keyframe_indexes = [index for index, frame in enumerate(frames[:1000]) if frame[RECORD_OFFSET + 1] & KEYFRAME_FLAG]
+    join_indexes, packagers = {0, *generator.sample(keyframe_indexes, 3)}, []
+    for index, frame in enumerate(frames):
+        history.add_frame(index + 1, frame)
+        packagers += [Packager(lambda: None, list, lambda _sequence: None)] * (index in join_indexes)
+        for packager in packagers:
+            packager.write_frame(frame)
+        if index in join_indexes:
+            data = bytearray(history.encode_history(index + 1))
+            packagers[-1].add_outline(HistoryOutline(*take_section(data)))
+            while data:
+                packagers[-1].add_segment_frames(take_section(data)[0])
+        for packager in packagers[1:] if index % 20 == 0 else ():
+            if (text := read_resource(packager, "media.m3u8")) and packager.is_startable:
+                # The later edge can lack the first segments.
+                body = text[text.index(b"#EXT-X-PROGRAM-DATE-TIME") :]
+                assert read_resource(packagers[0], "media.m3u8").endswith(body)
+                for name in list_media_names(parse_playlist(text.decode())):
+                    assert read_resource(packager, name) == read_resource(packagers[0], name)
+    assert len({read_resource(packager, "media.m3u8") for packager in packagers}) == 1

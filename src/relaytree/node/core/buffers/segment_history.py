@@ -50,7 +50,7 @@ class SegmentHistory:
         """Return the frames before `end_sequence`, from a keyframe `MIN_SEGMENT_COUNT` segments before its own.
 
         The first *section* is their outline, which suffices for a playlist. Each further one has whole segments from a
-        keyframe: first the newest, for a low-latency player, and then the others in order.
+        keyframe: the newest first, so that a player can start without the others.
         """
         segments = [
             segment for segment in self._segments if segment.first_sequence <= end_sequence <= self._next_sequence
@@ -68,7 +68,7 @@ class SegmentHistory:
             sections[-1] += segment.frames
         return b"".join(
             chunk
-            for index, frames in enumerate((outline, *sections[-1:], *sections[:-1]))
+            for index, frames in enumerate((outline, *reversed(sections)))
             for chunk in (_SECTION_HEADER.pack(sum(map(len, frames)), 0 if index else reduced_count), *frames)
         )
 

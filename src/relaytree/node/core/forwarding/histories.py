@@ -15,10 +15,12 @@ from relaytree.node.core.buffers.segment_history import HistoryReceiver, History
 from relaytree.node.core.state import Channel, Downstream, NodeState, Phase
 from relaytree.node.core.wire import FRAME_HEADER, FRAME_HEADER_SIZE, RequestHistory, encode_frame
 from relaytree.node.interface import Buffer, HistoryListener, HistoryOutline
-from relaytree.node.timing import HISTORY_TIMEOUT_S
+from relaytree.node.stamps import compute_history_timeout_s
+from relaytree.node.timing import RECOVERY_BOUND_S
 
 HISTORY_KIND = 0x81
 _BLOCK_SIZE_BYTES = 16 << 10  # A relay forwards whole blocks. The first one usually holds the outline.
+_OUTLINE_BLOCK_COUNT = 3  # These precede the other blocks of every history on a link.
 _MAX_BLOCK_COUNT = 2 * segment_history.MAX_HISTORY_BYTES // _BLOCK_SIZE_BYTES
 
 
@@ -46,11 +48,12 @@ def serve_request(node: NodeState, downstream: Downstream, request: RequestHisto
     """The request replaces the child's previous one with the same `end_sequence`."""
     channel, end_sequence, now_s = downstream.channel, request.end_sequence, node.clock()
     for key, entries in list(downstream.history_blocks.items()):
-        if key == end_sequence or not entries or entries[0].deadline_s <= now_s:
+        if key == end_sequence or not entries or entries[-1].deadline_s <= now_s:
             for entry in downstream.history_blocks.pop(key):
                 entry.frame = None
-    frame_range = FrameRange(0, 0, Purpose.KEYFRAME, now_s + HISTORY_TIMEOUT_S)
-    queue_block = partial(_queue_block, downstream, frame_range)
+    outline_range = FrameRange(0, 0, Purpose.KEYFRAME, now_s + RECOVERY_BOUND_S)
+    media_range = FrameRange(0, 0, Purpose.KEYFRAME, now_s + _get_timeout_s(node, channel))
+    queue_block = partial(_queue_block, downstream, outline_range, media_range)
     if not channel.is_origin:
         _add_receiver(node, channel, end_sequence, downstream, HistoryReceiver(request.first_index, queue_block))
         return
@@ -84,6 +87,19 @@ def update_transfers(node: NodeState, channel: Channel, now_s: float) -> None:
                 node.send_to_parent(upstream.link, RequestHistory(channel.index, end_sequence, index))
 
 
+def count_awaited_bytes(downstream: Downstream) -> int:
+    """Return the size of the blocks that the node will pass on to `downstream`, as far as their first ones tell it."""
+    return sum(
+        max(_read_block(next(iter(transfer.blocks.values())))[2] - receiver.next_index * _BLOCK_SIZE_BYTES, 0)
+        for transfer in downstream.channel.history_transfers.values()
+        if transfer.blocks and _is_open(downstream) and (receiver := transfer.receivers.get(downstream)) is not None
+    )
+
+
+def _get_timeout_s(node: NodeState, channel: Channel) -> float:
+    return compute_history_timeout_s(node.plan.directory.channels[channel.index].keyframe_interval_s)
+
+
 def _read_block(block: Buffer) -> tuple[int, int, int]:
     """Return its history's `end_sequence`, its own index, and its history's size."""
     _, _, total_size, *_, number, end_sequence = FRAME_HEADER.unpack_from(block)
@@ -92,7 +108,7 @@ def _read_block(block: Buffer) -> tuple[int, int, int]:
 
 def _add_receiver(node: NodeState, channel: Channel, end_sequence: int, key: object, receiver: HistoryReceiver) -> None:
     transfer = channel.history_transfers.setdefault(end_sequence, HistoryTransfer(0.0))
-    transfer.receivers[key], transfer.deadline_s = receiver, node.clock() + HISTORY_TIMEOUT_S
+    transfer.receivers[key], transfer.deadline_s = receiver, node.clock() + _get_timeout_s(node, channel)
     update_transfers(node, channel, node.clock())
 
 
@@ -111,9 +127,10 @@ def _is_open(downstream: Downstream) -> bool:
     return downstream.link.downstreams.get(downstream.channel.index) is downstream and downstream.phase is Phase.GRANTED
 
 
-def _queue_block(downstream: Downstream, frame_range: FrameRange, block: Buffer) -> None:
+def _queue_block(downstream: Downstream, outline_range: FrameRange, media_range: FrameRange, block: Buffer) -> None:
     if _is_open(downstream):
-        link = downstream.link
+        link, (end_sequence, index, _) = downstream.link, _read_block(block)
+        frame_range = outline_range if index < _OUTLINE_BLOCK_COUNT else media_range
         entry = link.shaper.replay_queue.add_frame(block, frame_range, 1.0)
-        downstream.history_blocks.setdefault(_read_block(block)[0], []).append(entry)
+        downstream.history_blocks.setdefault(end_sequence, []).append(entry)
         link.shaper.has_backlog, link.replaying_downstreams[downstream] = True, None

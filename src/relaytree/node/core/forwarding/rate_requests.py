@@ -10,7 +10,7 @@ from collections.abc import Container
 from relaytree.model.link_floor import WINDOW_S
 from relaytree.model.rate_requests import TARGET_DURATIONS_S, Purpose, update_backlog_rate_kbps
 from relaytree.model.sizing import KBIT_PER_BYTE, compute_burst_kbit
-from relaytree.node.core.forwarding import replays
+from relaytree.node.core.forwarding import histories, replays
 from relaytree.node.core.state import NO_RATE_REQUEST, NodeState, OutgoingLink, Phase
 from relaytree.node.core.wire import FRAME_ROUTING_HEADER
 from relaytree.node.timing import (
@@ -118,6 +118,8 @@ def _compute_replay_rates_kbps(node: NodeState, link: OutgoingLink, now_s: float
         frame_kbit = downstream.load[0] / node.plan.directory.channels[downstream.channel.index].fps
         for frame_range in downstream.awaited_frames.values():
             sizes_kbit[frame_range.purpose] += frame_kbit * (now_s < frame_range.deadline_s)
+        if downstream.channel.history_transfers:
+            sizes_kbit[Purpose.KEYFRAME] += histories.count_awaited_bytes(downstream) * KBIT_PER_BYTE
     return [size_kbit / duration_s for size_kbit, duration_s in zip(sizes_kbit, TARGET_DURATIONS_S, strict=True)]
 
 

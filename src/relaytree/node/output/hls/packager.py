@@ -14,9 +14,9 @@ from relaytree.model.refusal import Refusal
 from relaytree.node.core.streams.ordering import Gap
 from relaytree.node.core.wire import FRAME_ROUTING_HEADER
 from relaytree.node.interface import RECORD_OFFSET, Buffer, HistoryOutline
-from relaytree.node.output.hls import resumption
+from relaytree.node.output.hls import playlists, resumption
 from relaytree.node.output.hls.fmp4 import Fmp4Converter
-from relaytree.node.output.hls.playlists import PlaylistCache, PlaylistFormat, lists_later_media, render_media_playlist
+from relaytree.node.output.hls.playlists import COMMON_VIEW, PlaylistCache, PlaylistFormat, PlaylistView
 from relaytree.node.output.hls.window import MAX_WINDOW_BYTES, SegmentWindow, can_start_window
 from relaytree.node.stamps import MIN_SEGMENT_COUNT, PAYLOAD_OFFSET, Rendition, split_frame
 from relaytree.node.workers.hls_messages import NO_POSITION, PlayerPosition
@@ -27,6 +27,8 @@ WHOLE_SEGMENT = 1 << 32  # A part index above every real one.
 # Most players exit at an error, but wait for an unchanged playlist.
 STALE_PLAYLIST_DURATION_S = 15.0
 _RECONNECTION_TIMEOUT_S = 1.0  # A publication that follows sooner belongs to the same playout.
+# A new channel has `MIN_SEGMENT_COUNT` of the shortest segments after 6 s. Most players then start with any segments.
+_MIN_START_DURATION_US = 5_990_000
 _MAX_FORMER_WINDOW_COUNT = 3
 _MAX_SEGMENT_LEAD = 2  # A blocking reload may ask for this many segments beyond the last one.
 # Without leading zeros, so that no other spelling bypasses a worker's cache.
@@ -117,8 +119,8 @@ class Packager:
         self.failure: Refusal | None = None  # From the end of the feed's stream until the next one starts.
         self.fault: Refusal | None = None  # From an exception until the next window has a segment.
         self.is_open = False  # The feed has this sink.
-        self.is_history_late = False  # Its older segments would not follow the newest one in time for a player.
-        self._request_history, self._is_history_timely = request_history, False
+        self.is_history_late = False  # A player that can start without the rest of the history does not wait for it.
+        self._request_history = request_history
         self._early_frames: list[Buffer | None] | None = []  # Until `add_outline`. None stands for a gap.
         self._handle_change, self._list_other_renditions = handle_change, list_other_renditions
         self._window: SegmentWindow | None = None
@@ -138,14 +140,27 @@ class Packager:
         """Whether every player can start with the present playlist."""
         if self._window is None or self._window.count_live_segments() < MIN_SEGMENT_COUNT:
             return False
-        return self._is_history_timely or not self._window.segments[-1 - MIN_SEGMENT_COUNT].is_pending
+        return self._window.count_arrived_segments() >= MIN_SEGMENT_COUNT
 
-    @property
-    def is_startable_with_parts(self) -> bool:
-        """Whether a low-latency player can start. It rarely needs a segment that is pending, and then waits for it."""
-        window = self._window
-        is_outlined = window is not None and window.has_parts and window.count_live_segments() >= MIN_SEGMENT_COUNT
-        return self.is_startable or (is_outlined and not self.is_history_late)
+    def prepare_start(self, playlist_format: PlaylistFormat) -> bool:
+        """Return whether a player can start that accepts fewer than `MIN_SEGMENT_COUNT` segments.
+
+        One that may fetch parts rarely needs a segment that is pending, and then waits for it. A script does fetch
+        them. Any other starts once it lacks only the segment that is in transfer.
+        """
+        if (window := self._window) is None or not window.count_live_segments():
+            return False
+        if self.is_startable:
+            return True
+        if (
+            window.measure_publication_us() < _MIN_START_DURATION_US
+            and window.count_live_segments() < MIN_SEGMENT_COUNT
+        ):
+            return False
+        may_wait = playlists.lists_parts(window, playlist_format) and not self.is_history_late
+        if may_wait and (playlist_format.is_for_script or window.count_arrived_segments() >= MIN_SEGMENT_COUNT - 1):
+            return True
+        return self._ensure_listed_media(window)
 
     def find_open_position(self) -> tuple[int, int] | None:
         """Return that of the open part, if a blocking reload for it waits for nothing else."""
@@ -186,7 +201,6 @@ class Packager:
         complete.add_outline(HistoryOutline(frames, 0))
         if complete._window is None:
             return
-        self._is_history_timely |= not self.is_history_late
         try:
             complete._window.close()
             for window in self._list_windows():
@@ -273,6 +287,16 @@ class Packager:
         windows = self._former_windows[::-1]
         return windows if self._window is None else [self._window, *windows]
 
+    def _ensure_listed_media(self, window: SegmentWindow) -> bool:
+        """Return whether the playlist has no pending segment. If the history is late, it begins after them."""
+        if window.find_pending_index() < window.first_listed_index:
+            return True
+        if window.has_other_renditions or not (self.is_history_late and window.count_arrived_segments()):
+            return False
+        window.omit_pending_segments()
+        self._playlists.clear()
+        return True
+
     def _select_former_window(self, request: PlaylistRequest) -> SegmentWindow | None:
         """Return None if the playlist shows the present window."""
         window, newest_former = self._window, self._former_windows[-1]
@@ -285,27 +309,48 @@ class Packager:
                 if former is None or former.get_segment(segment_index) is None:
                     continue
                 # ffmpeg takes a segment that it has requested in advance for the first one of a new playlist.
-                if (is_prefetching and request.format.is_local) or lists_later_media(
+                if (is_prefetching and request.format.is_local) or playlists.lists_later_media(
                     former, segment_index, request.format
                 ):
                     return former
                 if following is not None:
                     return following
+                if window is not None and _continues_by_date(request.format) and not window.is_closed:
+                    is_changing = window.count_complete_segments() < 2  # GStreamer never matches a first segment.
         return newest_former if is_changing else None
 
     def _find_playlist(self, request: PlaylistRequest) -> Content | None:
         window, position = self._window, request.position
         if self._former_windows and (former_window := self._select_former_window(request)) is not None:
-            return Content([render_media_playlist(former_window, (), request.format)])
-        if window is None or not (window.segments[0].parts if window.has_parts else window.count_complete_segments()):
+            view = self._select_view(former_window, request)
+            return Content([playlists.render_media_playlist(former_window, (), request.format, view)])
+        if window is None:
+            return None
+        if request.format.is_local and not (window.has_other_renditions or self._ensure_listed_media(window)):
+            return None
+        if not window.count_complete_segments() and not (
+            window.segments[0].parts and playlists.lists_parts(window, request.format)
+        ):
             return None
         if position is not None and not _is_listed(window, *position):
             return None
-        if position is not None and request.is_resumption:
-            playlist = render_media_playlist(window, self._list_other_renditions(), request.format, position)
-        else:
+        if (view := self._select_view(window, request)) is COMMON_VIEW:
             playlist = self._playlists.get_playlist(window, request.format)
-        return Content([playlist], last_position=window.last_position if window.has_parts else None)
+        else:
+            playlist = playlists.render_media_playlist(window, self._list_other_renditions(), request.format, view)
+        has_parts = window.has_parts if position else playlists.lists_parts(window, request.format)
+        return Content([playlist], last_position=window.last_position if has_parts else None)
+
+    def _select_view(self, window: SegmentWindow, request: PlaylistRequest) -> PlaylistView:
+        if request.position is not None:
+            return PlaylistView(first_position=request.position) if request.is_resumption else COMMON_VIEW
+        if request.player_position == NO_POSITION:
+            return playlists.find_start_view(window, request.format)
+        if _continues_by_date(request.format):
+            for former in self._former_windows:
+                if former is not window and (segment := former.get_segment(request.player_position[0])) is not None:
+                    return PlaylistView(first_time_us=playlists.find_end_time_us(former, segment, request.format))
+        return COMMON_VIEW
 
     def _find_media(
         self, windows: list[SegmentWindow], segment_index: int, part_index: int, is_fmp4: bool
@@ -352,7 +397,7 @@ class Packager:
             self._discard_windows(error)
         if had_window and self._window is None and self._early_frames is None and self.fault is None:
             # The edge has missed the start of this segment, and perhaps its discontinuity.
-            self._early_frames, self._is_history_timely = [frame], False
+            self._early_frames = [frame]
             self._request_history(FRAME_ROUTING_HEADER.unpack_from(frame)[5])
         self._handle_change()
 
@@ -401,6 +446,11 @@ class Packager:
         self._last_frame = self._last_frame and bytes(self._last_frame[: PAYLOAD_OFFSET + 1])
         if self._window is not None:
             self._window.copy_last_frame()
+
+
+def _continues_by_date(playlist_format: PlaylistFormat) -> bool:
+    """Return whether the player may be one like GStreamer's, which stops if both the numbers and the dates jump."""
+    return not (playlist_format.is_local or playlist_format.is_for_script)
 
 
 def _is_listed(window: SegmentWindow, segment_index: int, part_index: int) -> bool:

@@ -1,4 +1,4 @@
-"""The text of playlists (RFC 8216, and its second edition for low latency). No media playlist depends on a session."""
+"""The text of playlists (RFC 8216, and its second edition for low latency). A `PlaylistView` adapts one to a player."""
 
 import functools
 import math
@@ -7,9 +7,11 @@ from datetime import UTC, datetime, timedelta
 from typing import NamedTuple
 from urllib.parse import quote
 
+from relaytree.node.ingest.audio_headers import is_mpeg_audio
+from relaytree.node.ingest.media_description import MP2_CODEC
 from relaytree.node.output.hls.fmp4 import get_initialization_name
 from relaytree.node.output.hls.window import Segment, SegmentWindow
-from relaytree.node.stamps import MAX_SEGMENT_EXCESS_S, Rendition
+from relaytree.node.stamps import MAX_SEGMENT_EXCESS_S, MIN_SEGMENT_COUNT, Rendition
 
 CONTENT_TYPE = "application/vnd.apple.mpegurl"
 # In part target durations. The specification requires 2 and recommends 3, which Apple requires for its devices.
@@ -17,6 +19,7 @@ _HOLD_BACK_PART_COUNT, _SCRIPT_HOLD_BACK_PART_COUNT = 3, 2.25
 _PART_LISTING_TARGET_COUNT = 3  # Parts are listed for this many target durations.
 # Of the target duration. Chromium's player fails at a last segment that is listed with under half of it.
 _MIN_LAST_SEGMENT_SHARE = 0.6
+_START_MARGIN_US = 500_000  # hls.js takes a start within 0.25 s of a segment's end for the next segment.
 _UNIX_EPOCH = datetime.fromtimestamp(0, UTC)
 
 
@@ -30,6 +33,26 @@ class PlaylistFormat(NamedTuple):
     @property
     def name(self) -> str:
         return f"{'segments' if self.is_local else 'media'}{'-fmp4' * self.is_fmp4}.m3u8"
+
+
+class PlaylistView(NamedTuple):
+    """How one player's playlist differs from that of all others."""
+
+    first_position: tuple[int, int] = (0, 0)  # Earlier parts are gaps.
+    first_time_us: int | None = None  # Replaces the date of the first segment.
+    last_index: int | None = None  # Later segments are omitted.
+    start_offset_us: int | None = None  # For EXT-X-START.
+
+
+COMMON_VIEW = PlaylistView()
+
+
+def lists_parts(window: SegmentWindow, playlist_format: PlaylistFormat) -> bool:
+    """hls.js places raw MPEG audio at the start of each part, wherever the multiplexer has put it, and then stalls."""
+    if not window.has_parts or playlist_format.is_local:
+        return False
+    is_raw_audio = playlist_format.is_for_script and not playlist_format.is_fmp4
+    return not (is_raw_audio and any(is_mpeg_audio(segment.audio.header) for segment in window.list_segments()))
 
 
 def quote_name(name: str) -> str:
@@ -74,9 +97,8 @@ def _format_parts(segment: Segment, part_target_us: int, extension: str, first_p
 
 
 def _create_placeholder(segment: Segment, duration_us: int) -> Segment:
-    """Return a gap to precede `segment`, because hls.js rejects a playlist that has only parts."""
-    discontinuity_index = segment.discontinuity_index - segment.is_discontinuity
-    placeholder = Segment(segment.index - 1, discontinuity_index, False, segment.time_us - duration_us)
+    """Return a gap to precede `segment`, because hls.js rejects a playlist that has only parts. It has the same map."""
+    placeholder = Segment(segment.index - 1, segment.discontinuity_index, False, segment.time_us - duration_us)
     placeholder.keyframe_start, placeholder.audio = segment.keyframe_start, segment.audio
     placeholder.add_gaps(segment.time_us, 1)
     return placeholder
@@ -114,57 +136,109 @@ def lists_later_media(window: SegmentWindow, segment_index: int, playlist_format
     return any(segment.index > segment_index and not _is_gap(window, segment, playlist_format) for segment in segments)
 
 
+def find_end_time_us(window: SegmentWindow, segment: Segment, playlist_format: PlaylistFormat) -> int:
+    """Return the date at which the complete `segment` ends according to the playlist."""
+    return segment.time_us + round(1e6 * _get_listed_duration_s(window, segment, playlist_format))
+
+
+def _list_complete_segments(window: SegmentWindow, playlist_format: PlaylistFormat) -> list[Segment]:
+    segments = window.list_segments()[: window.count_complete_segments()]
+    if playlist_format.is_local and segments and segments[-1].is_end_recent and _is_short(window, segments[-1]):
+        segments.pop()  # It may still become a gap.
+    return segments
+
+
+def find_start_view(window: SegmentWindow, playlist_format: PlaylistFormat) -> PlaylistView:
+    """Return the view with which a player that has no media starts at a keyframe, although GOPs are split.
+
+    ffmpeg and Chromium's player start with the third segment from the end, and ignore EXT-X-START.
+    """
+    if not (playlist_format.is_local or playlist_format.is_for_script):
+        return COMMON_VIEW
+    if not any(segment.is_dependent for segment in window.list_segments()):
+        return COMMON_VIEW
+    segments = _list_complete_segments(window, playlist_format)
+    if playlist_format.is_local:
+        for index in range(len(segments) - MIN_SEGMENT_COUNT, -1, -1):
+            media = (segment for segment in segments[index:] if not _is_gap(window, segment, playlist_format))
+            if next(media, segments[index]).is_independent:
+                is_common = index == len(segments) - MIN_SEGMENT_COUNT
+                return (
+                    COMMON_VIEW if is_common else PlaylistView(last_index=segments[index + MIN_SEGMENT_COUNT - 1].index)
+                )
+        return COMMON_VIEW
+    hold_back_us = MIN_SEGMENT_COUNT * 10**6 * window.target_duration_s
+    if lists_parts(window, playlist_format):
+        segments, hold_back_us = window.list_segments(), round(_SCRIPT_HOLD_BACK_PART_COUNT * window.part_target_us)
+    end_us = sum(segment.duration_us for segment in segments)
+    live_offset_us = max(end_us - hold_back_us, 0)
+    for segment in reversed(segments):
+        start_us = end_us - segment.duration_us
+        if segment.is_independent and segment.size_bytes and start_us <= live_offset_us:
+            offset_us = min(live_offset_us, end_us - min(_START_MARGIN_US, segment.duration_us // 2))
+            return PlaylistView(start_offset_us=offset_us)
+        end_us = start_us
+    return COMMON_VIEW
+
+
 class _Prefix(NamedTuple):
     """The text before the open segment."""
 
     text: str
     map_name: str  # Of its last EXT-X-MAP.
+    lists_parts: bool
     has_parts: bool  # Of the window, like the next field.
     target_duration_s: int
     max_open_duration_us: float  # Once the open segment is longer, the text lists too many parts.
 
 
-def _format_segment_start(segment: Segment, playlist_format: PlaylistFormat, map_name: str) -> tuple[str, str]:
+def _format_segment_start(
+    segment: Segment, playlist_format: PlaylistFormat, map_name: str, time_us: int | None = None
+) -> tuple[str, str]:
     """Return the tags before the parts of `segment`, and the name in the latest EXT-X-MAP."""
     text = "#EXT-X-DISCONTINUITY\n" * (segment.is_discontinuity or (playlist_format.is_local and segment.follows_loss))
     if playlist_format.is_fmp4 and map_name != (map_name := get_initialization_name(segment)):
         text += f'#EXT-X-MAP:URI="{map_name}"\n'
-    return f"{text}#EXT-X-PROGRAM-DATE-TIME:{_format_date(segment.time_us)}\n", map_name
+    return f"{text}#EXT-X-PROGRAM-DATE-TIME:{_format_date(time_us or segment.time_us)}\n", map_name
 
 
-def _render_prefix(window: SegmentWindow, playlist_format: PlaylistFormat, first_position: tuple[int, int]) -> _Prefix:
-    segments, open_index = window.list_segments(), window.position[0]
-    if not window.count_complete_segments():
-        segments.insert(0, _create_placeholder(segments[0], window.part_target_us))
+def _render_prefix(window: SegmentWindow, playlist_format: PlaylistFormat, view: PlaylistView) -> _Prefix:
+    segments, complete_segments = window.list_segments(), _list_complete_segments(window, playlist_format)
     is_local, extension, map_name = playlist_format.is_local, "m4s" if playlist_format.is_fmp4 else "ts", ""
-    first_segment, has_parts = segments[0], window.has_parts and not is_local
+    first_segment, has_parts = segments[0], lists_parts(window, playlist_format)
     discontinuity_index = first_segment.discontinuity_index - first_segment.is_discontinuity
     discontinuity_index += is_local * (first_segment.loss_count - first_segment.follows_loss)
+    if not window.count_complete_segments():
+        complete_segments = [first_segment := _create_placeholder(first_segment, window.part_target_us)]
+        segments.insert(0, first_segment)
     lines = [
         f"#EXTM3U\n#EXT-X-VERSION:6\n#EXT-X-TARGETDURATION:{window.target_duration_s}\n",
         _format_low_latency_header(window.part_target_us, playlist_format.is_for_script) * has_parts,
         f"#EXT-X-MEDIA-SEQUENCE:{first_segment.index}\n",
         f"#EXT-X-DISCONTINUITY-SEQUENCE:{discontinuity_index}\n",
     ]
+    if view.start_offset_us is not None:
+        lines.append(f"#EXT-X-START:TIME-OFFSET={view.start_offset_us / 1e6:.3f}\n")
     # A segment has its parts while this is not negative.
     margin_us = 10**6 * _PART_LISTING_TARGET_COUNT * window.target_duration_s
     margin_us, min_margin_us = margin_us - sum(segment.duration_us for segment in segments), math.inf
-    for segment in segments:
-        if segment.index == open_index:
+    for segment in complete_segments:
+        if view.last_index is not None and segment.index > view.last_index:
             break
-        if is_local and segment.is_end_recent and _is_short(window, segment):  # It may still become a gap.
-            break
-        text, map_name = _format_segment_start(segment, playlist_format, map_name)
+        time_us = view.first_time_us if segment is first_segment else None
+        text, map_name = _format_segment_start(segment, playlist_format, map_name, time_us)
         lines.append(text)
         if has_parts and margin_us >= 0:
-            lines += _format_parts(segment, window.part_target_us, extension, first_position)
+            lines += _format_parts(segment, window.part_target_us, extension, view.first_position)
             min_margin_us = min(min_margin_us, margin_us)
         margin_us += segment.duration_us
         lines.append("#EXT-X-GAP\n" * _is_gap(window, segment, playlist_format))
         duration_s = _get_listed_duration_s(window, segment, playlist_format)
         lines.append(f"#EXTINF:{duration_s:.5f},\n{segment.index}.{extension}\n")
     max_open_duration_us = segments[-1].duration_us + min_margin_us
-    return _Prefix("".join(lines), map_name, window.has_parts, window.target_duration_s, max_open_duration_us)
+    return _Prefix(
+        "".join(lines), map_name, has_parts, window.has_parts, window.target_duration_s, max_open_duration_us
+    )
 
 
 def _complete_playlist(
@@ -174,7 +248,7 @@ def _complete_playlist(
     playlist_format: PlaylistFormat,
     first_position: tuple[int, int],
 ) -> bytes:
-    if playlist_format.is_local or not window.has_parts:
+    if not prefix.lists_parts:
         return prefix.text.encode()
     lines, segment, (open_index, part_index) = [prefix.text], window.segments[-1], window.position
     extension = "m4s" if playlist_format.is_fmp4 else "ts"
@@ -195,11 +269,11 @@ def render_media_playlist(
     window: SegmentWindow,
     other_renditions: Sequence[str],
     playlist_format: PlaylistFormat,
-    first_position: tuple[int, int] = (0, 0),
+    view: PlaylistView = COMMON_VIEW,
 ) -> bytes:
-    """`other_renditions` has the names of the other channels of the program. Parts before `first_position` are gaps."""
-    prefix = _render_prefix(window, playlist_format, first_position)
-    return _complete_playlist(prefix, window, other_renditions, playlist_format, first_position)
+    """`other_renditions` has the names of the other channels of the program."""
+    prefix = _render_prefix(window, playlist_format, view)
+    return _complete_playlist(prefix, window, other_renditions, playlist_format, view.first_position)
 
 
 class PlaylistCache:
@@ -225,7 +299,7 @@ class PlaylistCache:
             or (prefix.has_parts, prefix.target_duration_s) != (window.has_parts, window.target_duration_s)
             or window.segments[-1].duration_us > prefix.max_open_duration_us
         ):
-            prefix = _render_prefix(window, playlist_format, (0, 0))
+            prefix = _render_prefix(window, playlist_format, COMMON_VIEW)
             if window.count_complete_segments():  # A placeholder depends on the open segment.
                 self._prefixes[playlist_format] = prefix
         playlist = _complete_playlist(prefix, window, self._list_other_renditions(), playlist_format, (0, 0))
@@ -241,7 +315,8 @@ def render_multivariant_playlist(
     for base_url, playlist_name in edges:
         for name, rendition in renditions:
             attributes = f"BANDWIDTH={1000 * rendition.peak_kbps},AVERAGE-BANDWIDTH={1000 * rendition.mean_kbps}"
-            attributes += f',CODECS="{rendition.codecs}"' * bool(rendition.codecs)
+            # Browsers decode MP2, but reject a variant stream that names it.
+            attributes += f',CODECS="{rendition.codecs}"' * bool(rendition.codecs and MP2_CODEC not in rendition.codecs)
             attributes += f",RESOLUTION={rendition.width}x{rendition.height}" * bool(rendition.width)
             lines.append(f"#EXT-X-STREAM-INF:{attributes}\n{base_url}/{quote_name(name)}/{playlist_name}\n")
     return "".join(lines).encode()

@@ -123,7 +123,8 @@ class HlsService:
             stream, worker_load = self._streams[channel], protocol.transport.worker.load
             worker_load.waiting_session_count += 1
             try:
-                await stream.wait_until_startable(uses_parts=_is_script(request))
+                playlist_format = playlists.PlaylistFormat(_is_local(request), is_for_script=_is_script(request))
+                await stream.wait_until_startable(playlist_format, _accepts_short_playlist(request))
             finally:
                 worker_load.waiting_session_count -= 1
             if self._server.is_revoked(claims.credential_id):
@@ -344,6 +345,12 @@ def _selects_fmp4(request: StreamRequest, renditions: list[Rendition]) -> bool:
 def _is_local(request: StreamRequest) -> bool:
     """Return whether the player stays at one edge."""
     return request.headers.get(hdrs.RANGE) == _OPEN_RANGE
+
+
+def _accepts_short_playlist(request: StreamRequest) -> bool:
+    """Chromium's own player fails with fewer than three segments, and GStreamer's with one."""
+    user_agent = request.headers.get(hdrs.USER_AGENT, "")
+    return not user_agent.startswith("Mozilla/" if _is_local(request) else "GStreamer")
 
 
 def _is_script(request: StreamRequest) -> bool:

@@ -32,8 +32,8 @@ from relaytree.node.workers.hls_messages import LEASE_DURATION_S, PlayerPosition
 from relaytree.runtime.tasks import start_task
 
 SESSION_TIMEOUT_S = 20.0
-# A rendition is released once its session has fetched only others for this long.
-RENDITION_TIMEOUT_S = 2 * LEASE_DURATION_S
+# A rendition is released once its session has fetched only others for this many target durations.
+_RENDITION_TIMEOUT_TARGET_COUNT = 2
 # A session may fetch each channel's media at this multiple of real time, after a burst of several playlists.
 MAX_FETCH_SPEED = 1.5
 MAX_FETCH_BURST_S = 30.0
@@ -61,6 +61,12 @@ class Hold:
 
     def get_position(self, now_s: float) -> PlayerPosition:
         return self.segment_index, now_s < self.prefetch_end_s
+
+    def get_timeout_s(self) -> float:
+        """ffmpeg loads the playlists of all renditions before any media, and each can wait at a cold edge."""
+        if not self.segment_index:
+            return SESSION_TIMEOUT_S
+        return _RENDITION_TIMEOUT_TARGET_COUNT * (self.stream.packager.target_duration_s or LEASE_DURATION_S)
 
     def write_frame(self, frame: Buffer) -> None: ...
 
@@ -155,9 +161,9 @@ class SessionTable:
                 for hold in session.holds.values():
                     hold.lease_time_s = min(hold.lease_time_s + pause_s, now_s)
             is_expired = now_s >= session.lease_time_s + LEASE_DURATION_S + SESSION_TIMEOUT_S
-            min_time_s = session.lease_time_s - RENDITION_TIMEOUT_S
             for channel, hold in list(session.holds.items()):
-                if is_expired or hold.is_closed or hold.lease_time_s < min_time_s:
+                idle_s = session.lease_time_s - hold.lease_time_s
+                if is_expired or hold.is_closed or (idle_s > LEASE_DURATION_S and idle_s > hold.get_timeout_s()):
                     session.release_channel(channel)
             if is_expired:
                 del self.sessions[session.claims.session_id]

@@ -15,17 +15,19 @@ from relaytree.node.core.streams.viewer import Viewer
 from relaytree.node.interface import DataPlane, HistoryOutline
 from relaytree.node.output.hls.packager import STALE_PLAYLIST_DURATION_S, Packager, PlaylistRequest, Request
 from relaytree.node.output.hls.part_subscriptions import Answer, PartSubscriptions, SendResource
+from relaytree.node.output.hls.playlists import PlaylistFormat
 from relaytree.node.output.subscriptions import PLAYER_KEYFRAME_TIMEOUT_S
-from relaytree.node.timing import ADMISSION_TIMEOUT_S, HISTORY_TIMEOUT_S
+from relaytree.node.stamps import compute_history_timeout_s
+from relaytree.node.timing import ADMISSION_TIMEOUT_S
 from relaytree.node.workers.handle import WorkerHandle
 from relaytree.node.workers.hls_messages import ResourceKey
 from relaytree.runtime.http import HttpError
 
 _BLOCKING_TARGET_COUNT = 3  # A request waits for this many target durations (RFC 8216bis, 6.2.5.2).
-# After this long, a new session waits for three whole segments, from the history or live.
-_NEWEST_SEGMENT_TIMEOUT_S = HISTORY_TIMEOUT_S / 4
+# After this long, a new session starts with the segments that have arrived, if its player can.
+_START_TIMEOUT_S = 1.5
 # An outline is small. A player that comes from another edge or rendition has little buffer to wait for it.
-_OUTLINE_TIMEOUT_S = _NEWEST_SEGMENT_TIMEOUT_S / 2
+_OUTLINE_TIMEOUT_S = _START_TIMEOUT_S / 2
 _SUBSCRIPTION_TIMEOUT_S = 1.0  # Without a change of the packager. It is below every timeout of a request.
 
 
@@ -72,12 +74,14 @@ class HlsStream:
             self._subscriptions.cancel_subscriptions()
             self._fail_requests(math.inf, "has no session")
 
-    async def wait_until_startable(self, uses_parts: bool) -> None:
+    async def wait_until_startable(self, playlist_format: PlaylistFormat, accepts_short_playlist: bool) -> None:
         """Return once the player can start, or raise `HttpError`."""
         packager = self.packager
         try:
             async with asyncio.timeout(timeout_s := 2 * PLAYER_KEYFRAME_TIMEOUT_S):
-                while not (packager.is_startable_with_parts if uses_parts else packager.is_startable):
+                while not (
+                    packager.prepare_start(playlist_format) if accepts_short_playlist else packager.is_startable
+                ):
                     if packager.has_other_format():
                         raise HttpError(409, "not_mpegts", f"HLS requires MPEG-TS, and {self._name} has other records")
                     if (failure := self._find_failure() or self._find_absence(ADMISSION_TIMEOUT_S)) is not None:
@@ -97,7 +101,7 @@ class HlsStream:
             self._live_time_s = now_s
         if now_s >= self._history_time_s + _OUTLINE_TIMEOUT_S:
             self.packager.add_outline(HistoryOutline([], 0))
-        self.packager.is_history_late = now_s >= self._history_time_s + _NEWEST_SEGMENT_TIMEOUT_S
+        self.packager.is_history_late = now_s >= self._history_time_s + _START_TIMEOUT_S
         if now_s >= self._history_deadline_s:
             self._history_deadline_s = math.inf
             self.packager.abandon_history()
@@ -125,7 +129,8 @@ class HlsStream:
 
     def _request_history(self, end_sequence: int) -> None:
         self._history_time_s = time.monotonic()
-        self._history_deadline_s = self._history_time_s + HISTORY_TIMEOUT_S
+        definition = self._data_plane.plan.directory.channels[self._channel]
+        self._history_deadline_s = self._history_time_s + compute_history_timeout_s(definition.keyframe_interval_s)
         self._data_plane.request_history(self._channel, end_sequence, self.packager)
         self._changed.set()
 

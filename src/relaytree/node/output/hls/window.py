@@ -61,6 +61,11 @@ class Segment:
     fragments: dict[int, bytes | str] = field(default_factory=dict)
     part_lines: dict[str, list[str]] = field(default_factory=dict)  # Of playlists, by file extension.
 
+    @property
+    def is_dependent(self) -> bool:
+        """Whether it has media that cannot be decoded without the previous segment."""
+        return not self.is_independent and bool(self.parts) and self.parts[0].data is not None
+
     def add_part(self, duration_us: int, data: memoryview | None) -> None:
         self.parts.append(Part(duration_us := max(duration_us, _MIN_DURATION_US), data))
         self.duration_us += duration_us
@@ -98,6 +103,8 @@ class SegmentWindow:
         self.target_duration_s, self.part_target_us = stamp.target_duration_s, stamp.part_target_us
         self.has_parts = True  # False while pictures are too rare for the part target duration.
         self.is_closed = False
+        # Its playlist then keeps pending segments, because ffmpeg fails unless those of a program all begin alike.
+        self.has_other_renditions = False
         self._writer = PartWriter()
         self._has_open_part = False  # Otherwise that part is a gap.
         self._is_decodable = False  # No frame has been lost since a keyframe.
@@ -130,6 +137,22 @@ class SegmentWindow:
     def count_live_segments(self) -> int:
         """Return the number of complete listed segments with which a new session may start."""
         return 0 if self.is_closed else self.position[0] - max(self.first_listed_index, self._publication_start_index)
+
+    def measure_publication_us(self) -> int:
+        """Return the duration of the latest publication's segments, listed or not."""
+        return sum(segment.duration_us for segment in self.segments if segment.index >= self._publication_start_index)
+
+    def find_pending_index(self) -> int:
+        """Return the index of the last pending segment, or -1."""
+        return max((segment.index for segment in self.segments if segment.is_pending), default=-1)
+
+    def count_arrived_segments(self) -> int:
+        """Return the number of complete listed segments after the last pending one."""
+        return self.position[0] - max(self.first_listed_index, self.find_pending_index() + 1)
+
+    def omit_pending_segments(self) -> None:
+        """Begin the playlist after them. A player that has an earlier playlist can still get them."""
+        self.first_listed_index = max(self.first_listed_index, self.find_pending_index() + 1)
 
     def measure_silence_s(self, frame: Buffer) -> float:
         """Return the time from the latest stamped frame until `frame`, at the origin."""
@@ -210,6 +233,7 @@ class SegmentWindow:
                 for index, part in enumerate(complete.parts):
                     segment.parts[index] = Part(segment.parts[index].duration_us, part.data)
                 segment.size_bytes, segment.is_pending = complete.size_bytes, False
+        self._omit_needless_segments()
 
     def discard_pending_segments(self) -> None:
         """Make them gaps, because their media will not arrive."""
@@ -283,6 +307,7 @@ class SegmentWindow:
                 previous.keyframe_start,
             )
         self.segments.append(segment)
+        self.has_other_renditions = len(stamp.renditions) > 1
         if is_keyframe:
             segment.keyframe_start = bytes(payload[:KEYFRAME_START_BYTES])
             self._start_part(frame, payload)
@@ -295,28 +320,36 @@ class SegmentWindow:
         self._writer.add_data(payload)
 
     def _remove_old_segments(self) -> None:
-        """A playlist begins at a keyframe, unless keyframes are too rare.
+        """A playlist begins at a keyframe, unless keyframes are too rare. Players start at one too, so they are behind
+        by up to the later segments of a split GOP, and the playlist is that much longer.
 
         A segment stays available for its own duration and that of the playlist after it was listed (RFC 8216, 6.2.2).
         """
         target_us, duration_us, size_bytes = 10**6 * self.target_duration_s, 0, 0
         listed_us, is_listed, kept_count = LISTED_TARGET_COUNT * target_us, True, 0
+        dependent_us = max_dependent_us = 0
         for segment in reversed(self.segments):
             if (size_bytes := size_bytes + segment.size_bytes) > MAX_WINDOW_BYTES and kept_count > 1:
                 break
             if not is_listed and duration_us >= 2 * listed_us + target_us:
                 break
             duration_us, kept_count = duration_us + segment.duration_us, kept_count + 1
-            min_duration_us = listed_us + (0 if segment.is_independent else 1e6 * MAX_KEYFRAME_INTERVAL_S)
+            dependent_us = dependent_us + segment.duration_us if segment.is_dependent else 0
+            max_dependent_us = min(max(max_dependent_us, dependent_us), round(1e6 * MAX_KEYFRAME_INTERVAL_S))
+            min_duration_us = listed_us + max_dependent_us
+            min_duration_us += 0 if segment.is_independent else round(1e6 * MAX_KEYFRAME_INTERVAL_S)
             if is_listed and (duration_us >= min_duration_us or segment.index <= self.first_listed_index):
                 is_listed, listed_us = False, duration_us
                 self.first_listed_index = max(self.first_listed_index, segment.index)
         while len(self.segments) > kept_count:
             self.segments.popleft()
         self.first_listed_index = max(self.first_listed_index, self.segments[0].index)
-        pending_index = max((segment.index for segment in self.segments if segment.is_pending), default=-1)
-        if self.position[0] - pending_index > MIN_SEGMENT_COUNT:  # No new player needs it, and it may never arrive.
-            self.first_listed_index = max(self.first_listed_index, pending_index + 1)
+        self._omit_needless_segments()
+
+    def _omit_needless_segments(self) -> None:
+        """A new player needs no segment before its first three, and a pending one may never arrive."""
+        if self.count_arrived_segments() >= MIN_SEGMENT_COUNT and not self.has_other_renditions:
+            self.omit_pending_segments()
 
 
 def can_start_window(frame: Buffer, stamp: Stamp) -> bool:

@@ -1,0 +1,116 @@
+"""Programs and codecs, from an origin's numbering to an edge's playlists, with the clips of real encoders."""
+
+import shutil
+
+import pytest
+
+from relaytree.node.output.hls.playlists import render_multivariant_playlist
+from relaytree.node.stamps import split_frame
+from tests.support.hls import sources
+from tests.support.hls.clients import check_recordings, parse_playlist
+from tests.support.hls.packaging import Origin, Picture, create_packager, list_pictures, read_resource, record_edge
+
+pytestmark = pytest.mark.skipif(shutil.which("ffmpeg") is None, reason="ffmpeg is not installed")
+
+SCRIPT_PLAYLIST_NAME = "media.m3u8?other_edge=1"
+VIDEO_OPTIONS = "-c:v libx264 -preset ultrafast -g 50 -sc_threshold 0"
+
+
+@pytest.fixture(scope="module")
+def clips(tmp_path_factory):
+    """The frames of a rendition with video, and of an audio-only one."""
+    directory = tmp_path_factory.mktemp("hls")
+    return [
+        sources.split_clip(sources.encode_clip(directory / f"{index}.ts", 40, f"{options} -c:a aac", "64x64"))
+        for index, options in enumerate((VIDEO_OPTIONS, "-vn"))
+    ]
+
+
+def list_segment_stamps(frames):
+    return [stamp for frame in frames if (stamp := split_frame(frame)[1]) and not stamp.part_index]
+
+
+def create_warm_packager(frames):
+    packager = create_packager()
+    for frame in frames:
+        packager.write_frame(frame)
+    return packager
+
+
+@pytest.mark.parametrize("audio_lag_s", [-3, -0.5, 0, 0.5, 3])
+@pytest.mark.parametrize(
+    ("video_range_s", "audio_range_s"), [((0, 50), (0, 50)), ((9, 50), (0, 50)), ((0, 50), (9, 50)), ((0, 15), (0, 50))]
+)
+def test_audio_only_rendition_follows_the_segments_of_the_video(clips, audio_lag_s, video_range_s, audio_range_s):
+    origin = Origin()
+    events = [
+        (frame.decoding_time_s + channel * audio_lag_s, channel, index)
+        for channel, (start_s, end_s) in enumerate((video_range_s, audio_range_s))
+        for index, frame in enumerate(clips[channel])
+        if frame.decoding_time_s is not None and start_s <= frame.decoding_time_s < end_s
+    ]
+    for time_s, channel, index in sorted(events):
+        frame = clips[channel][index]
+        origin.publish(Picture(frame.decoding_time_s, frame.is_keyframe), time_s, channel, payload=frame.payload)
+    for frames in origin.frames:
+        recording = record_edge(frames)
+        assert len(set(check_recordings(recording).values())) == 1
+        assert not any("GAP" in text for _, text in recording.playlists)
+    video_stamps, audio_stamps = map(list_segment_stamps, origin.frames)
+    audio_times_us = {stamp.segment_index: stamp.time_us for stamp in audio_stamps}
+    assert all(abs(stamp.time_us - audio_times_us[stamp.segment_index]) < 400_000 for stamp in video_stamps[-3:-1])
+
+
+@pytest.mark.parametrize(
+    ("old_names", "new_names"),
+    [((None, None), ("sport", "sport")), (("sport", None), ("sport", "sport")), (("sport", "sport"), ("sport", None))],
+)
+@pytest.mark.parametrize("start_counts", [(0, 200), (200, 0)])
+def test_running_channels_follow_a_change_of_their_program(old_names, new_names, start_counts):
+    origin = Origin(program_names=old_names)
+    for index, picture in enumerate(list_pictures(40)):
+        if index == 420:
+            origin.apply_programs(new_names)
+        for channel in (0, 1):
+            if index >= start_counts[channel]:
+                origin.publish(picture, index / 25, channel)
+    for frames in origin.frames:
+        check_recordings(record_edge(frames))
+    high, low = (list_segment_stamps(frames)[-1] for frames in origin.frames)
+    channels = [sorted(rendition.channel for rendition in stamp.renditions) for stamp in (high, low)]
+    if new_names[1] is None:
+        assert channels == [[0], [1]]
+    else:
+        assert channels == [[0, 1]] * 2
+        assert (high.segment_index, high.discontinuity_index) == (low.segment_index, low.discontinuity_index)
+
+
+@pytest.mark.parametrize(
+    ("encoder", "expected_codec"), [("aac", "mp4a.40.2"), ("libmp3lame", "mp4a.40.34"), ("mp2", "")]
+)
+def test_mpeg_audio_has_no_parts_for_scripts_and_no_wrong_codec(tmp_path, encoder, expected_codec):
+    clip_path = sources.encode_clip(tmp_path / "clip.ts", 7, f"{VIDEO_OPTIONS} -c:a {encoder}", "64x64")
+    packager = create_warm_packager(Origin().publish_clip(clip_path))
+    assert b"#EXT-X-PART:" in read_resource(packager, "media.m3u8")
+    assert (b"PART" in read_resource(packager, SCRIPT_PLAYLIST_NAME)) == (encoder == "aac")
+    text = render_multivariant_playlist([("news", *packager.renditions)], [("", "media.m3u8")]).decode()
+    assert (parse_playlist(text).playlists[0].stream_info.codecs or "").partition(",")[2] == expected_codec
+
+
+@pytest.mark.parametrize("fps", [14, 15, 18, 23, 25])
+def test_parts_of_video_fill_their_target_at_any_frame_rate(tmp_path, fps):
+    options = VIDEO_OPTIONS.replace("50", str(2 * fps))
+    clip_path = sources.encode_clip(tmp_path / "clip.ts", 5, f"{options} -an", "64x64", fps)
+    playlist = parse_playlist(
+        read_resource(create_warm_packager(Origin(fps=fps).publish_clip(clip_path)), "media.m3u8").decode()
+    )
+    assert min(part.duration for part in playlist.segments[0].parts[:-1]) >= 0.85 * playlist.part_inf.part_target
+
+
+def test_placeholder_has_an_initialization_section_that_exists(clips):
+    origin = Origin()
+    for index, frame in enumerate(clips[0][:25]):
+        origin.publish(Picture(frame.decoding_time_s, frame.is_keyframe), index / 25, payload=frame.payload)
+    packager = create_warm_packager(origin.frames[0])
+    segments = parse_playlist(read_resource(packager, "media-fmp4.m3u8").decode()).segments
+    assert segments[0].gap_tag and read_resource(packager, segments[0].init_section.uri)
