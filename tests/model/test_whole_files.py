@@ -92,7 +92,36 @@ def test_spelling_of_a_unit_makes_no_difference(tmp_path, header):
     assert read_trunk(tmp_path, header, "50").committed_mbps == 50
 
 
-@pytest.mark.parametrize("header", ["Committed (Gbit/s)", "Lease sizes", "Min term (days)"])
+@pytest.mark.parametrize("delimiter", ",;\t")
+@pytest.mark.parametrize("title", ["", "Channels,,,,,\n", "Curlew, all channels, January\n"])
+def test_row_above_the_header_is_refused_with_its_line(tmp_path, delimiter, title):
+    """XC1: the header was sorted with the rows."""
+    rows = [CHANNEL_HEADER, *(f"{name},origin,1500,25,2,5" for name in ("arts", *NAMES))]
+    write_files(tmp_path, channels=(title + "\n".join(rows)).replace(",", delimiter))
+    assert len(read_scenario(tmp_path).topology.channels) == 5
+    write_files(tmp_path, channels=(title + "\n".join(sorted(rows))).replace(",", delimiter))
+    with pytest.raises(InputError, match=rf"channels\.csv:{1 + bool(title)}: .* above the header"):
+        read_scenario(tmp_path)
+
+
+@pytest.mark.parametrize("header", ["Committed until", "Committed by (name)"])
+def test_column_of_the_user_that_begins_like_an_optional_one_is_ignored(tmp_path, header):
+    assert read_trunk(tmp_path, header, "50") == read_trunk(tmp_path, "note", "50")
+
+
+@pytest.mark.parametrize(
+    "header",
+    [
+        "Committed (Gbit/s)",
+        "Committed (Gbit)",
+        "Committed [megabits per second]",
+        "committed_mbit",
+        "Lease sizes",
+        "Min term (days)",
+        "Min term (fortnights)",
+        "min_term_month",
+    ],
+)
 def test_optional_column_with_another_unit_or_none_is_refused(tmp_path, header):
     with pytest.raises(InputError, match=r"trunks\.csv:1: column .* has another unit or none; expected '\w+'"):
         read_trunk(tmp_path, header, "50")

@@ -28,7 +28,10 @@ _NUMBER_PATTERN = r"^[+-]?(\d+\.?\d*|\.\d+)([eE][+-]?\d+)?$"
 _AMBIGUOUS_NUMBER_PATTERN = r"^[+-]?[1-9]\d{0,2}[.,]\d{3}$"
 # In a list, `10,25` and `1000,2500` can be two numbers, and `1 050` can be one.
 _AMBIGUOUS_LIST_PATTERN = re.compile(r"\b[1-9]\d?,[1-9]\d|[1-9]\d*,[1-9]\d\d|\d 0\d\d\b")
-_UNIT_PATTERN = re.compile(r"_(m?s|secs?|seconds|min|minutes|h|hours|d|days|weeks|months|years?|[kmg]?bps|[kmg]b_s)$")
+_UNIT_PATTERN = re.compile(
+    r"_(m?s|h|d|(m?sec|(milli)?second|min|minute|hr|hour|day|week|month|year)s?|[kmgt]?bps|[kmgt]b(its?)?(_s|_sec)?)$"
+)
+_BRACKETS_PATTERN = re.compile(r"[(\[].*")  # A unit in brackets can have any name.
 _CONTROL_CHARACTER_PATTERN = re.compile(r"[\x00-\x1f\x7f-\x9f]")
 _LIST_DESCRIPTION = "numbers that are separated by spaces, such as 1000 2500"
 _QUOTE_ADVICE = 'close or remove the quotation mark, or write a single one as """"'
@@ -49,8 +52,10 @@ class CsvTable:
         self.path = path
         self._content = _read_content(path)
         self._columns = {column.replace("_", ""): column for column in (*required_columns, *optional_columns)}
-        self._header_line, self._delimiter, self._header = self._find_header(required_columns)
-        self._check_header()
+        self._header_line, self._delimiter, names = self._find_header(required_columns)
+        self._header = [self._normalize_header(name) for name in names]
+        self._check_header(names)
+        self._check_title_rows(required_columns)
         self._rows = self._parse_rows()
         self.row_count: int = self._rows.num_rows
 
@@ -191,16 +196,25 @@ class CsvTable:
         name = re.sub(r"(?<=[kmg])bits?_s$", "bps", re.sub(r"\W+", "_", name.lower()).strip("_"))
         return self._columns.get(name.replace("_", ""), name)
 
-    def _check_header(self) -> None:
-        location, names_by_stem = (
-            f"{self.path}:{self._header_line}",
-            {_remove_unit(name): name for name in self._header},
-        )
+    def _check_header(self, names: list[str]) -> None:
+        location = f"{self.path}:{self._header_line}"
+        names_by_stem = {_remove_unit(self._normalize_header(_BRACKETS_PATTERN.sub("", name))): name for name in names}
         for column in self._columns.values():
             if (count := self._header.count(column)) > 1:
                 raise InputError(f"{location}: column {column!r} occurs more than once in the header")
             if not count and _UNIT_PATTERN.search(column) and (name := names_by_stem.get(_remove_unit(column))):
                 raise InputError(f"{location}: column {name!r} has another unit or none; expected {column!r}")
+
+    def _check_title_rows(self, required_columns: Sequence[str]) -> None:
+        """A line above the header that has the form of a row is no title. Sorting the whole file puts rows there."""
+        indexes = [index for index, column in enumerate(self._header) if column in required_columns]
+        for line_number, line in enumerate(itertools.islice(self._iterate_lines(), self._header_line - 1), 1):
+            fields = next(csv.reader([line], delimiter=self._delimiter))
+            if len(fields) != len(self._header):
+                continue
+            if 2 * sum(bool(fields[index].strip()) for index in indexes) > len(indexes):
+                cause = f"is a row above the header, which is on line {self._header_line}; move the header to the top"
+                raise InputError(f"{self.path}:{line_number}: {cause}")
 
     def _find_header(self, required_columns: Sequence[str]) -> tuple[int, str, list[str]]:
         """Return the line number, delimiter and column names of the line that has the most `required_columns`."""
@@ -216,7 +230,7 @@ class CsvTable:
                 expected = ", ".join(required_columns)
                 raise InputError(f"{self.path}:{line_number}: column {column!r} is missing; expected {expected}")
         _, names = next(self._iterate_rows(line_number - 1, delimiter))
-        return line_number, delimiter, [self._normalize_header(name) for name in names]
+        return line_number, delimiter, names
 
     def _parse_rows(self) -> Any:
         names = [str(index) for index in range(len(self._header))]
