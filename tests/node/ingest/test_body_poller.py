@@ -91,6 +91,19 @@ async def test_wait_counts_from_the_latest_time_at_which_the_socket_was_empty(ce
         assert idle_time_s < data_plane.source.drained_time_s < send_time_s
 
 
+async def test_time_after_a_pause_of_an_empty_socket_is_no_wait():
+    """XB2: the handler pauses the connection at the read that empties it, and the publisher is then silent."""
+    async with connect_publisher() as (data_plane, client):
+        (body,) = data_plane.read_publishers.__self__._bodies.values()
+        body.pause_reading()
+        body.resume_reading()
+        idle_time_s = time.monotonic()
+        await asyncio.sleep(0.3)
+        client.sendall(encode_chunk(b"frame"))
+        await data_plane.poll_until(lambda: data_plane.payloads)
+        assert data_plane.source.drained_time_s > idle_time_s
+
+
 async def test_socket_that_a_poll_cannot_empty_keeps_its_time_and_shows_the_full_window(monkeypatch):
     monkeypatch.setattr("relaytree.node.ingest.body_poller.MAX_READ_BYTES", 1)
     monkeypatch.setattr("relaytree.runtime.input_limits._AUTHENTICATED_READ_BYTES", 8192)

@@ -45,12 +45,17 @@ class _Body:
         self._poller.remove_body(self)
 
     def resume_reading(self) -> None:
+        if not self._get_unread_size():  # No read follows that could end the wait.
+            self.drained_time_s, self.has_unread_input = time.monotonic(), False
         self._poller.add_body(self)
 
     def is_window_full(self) -> bool:
-        fcntl.ioctl(self.descriptor, termios.FIONREAD, size_bytes := array("i", [0]))
         buffer_bytes: int = self.socket.getsockopt(socket.SOL_SOCKET, socket.SO_RCVBUF)
-        return size_bytes[0] >= _FULL_BUFFER_SHARE * buffer_bytes
+        return self._get_unread_size() >= _FULL_BUFFER_SHARE * buffer_bytes
+
+    def _get_unread_size(self) -> int:
+        fcntl.ioctl(self.descriptor, termios.FIONREAD, size_bytes := array("i", [0]))
+        return size_bytes[0]
 
 
 class BodyPoller:
