@@ -154,6 +154,16 @@ _SYNTAX_BY_CODEC = {
 }
 
 
+def has_first_slice(codec: int, data: bytes) -> bool | None:
+    """Return whether the units in `data` begin a picture, or None if a later slice decides that."""
+    syntax = _SYNTAX_BY_CODEC.get(codec, _UNKNOWN_SYNTAX)
+    if syntax.trailer.match(data):
+        return False
+    if (picture := syntax.picture.search(data)) is None:
+        return None
+    return not syntax.later_slice.match(data, picture.start())
+
+
 class KeyframeDetector:
     """Follows the packets of one video PID. Without a syntax for `codec`, only the indicator counts."""
 

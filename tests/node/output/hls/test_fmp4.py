@@ -10,7 +10,7 @@ import sys
 import pytest
 
 from relaytree.node.ingest.mpegts import NULL_PACKET, TransportStreamSegmenter
-from relaytree.node.ingest.mpegts_packets import create_packet, is_unit_start, read_pid, split_packets
+from relaytree.node.ingest.mpegts_packets import create_packet, get_payload, is_unit_start, read_pid, split_packets
 from relaytree.node.ingest.mpegts_tables import _compute_crc
 from relaytree.node.output.hls import fmp4, fmp4_muxer
 from relaytree.runtime.http import HttpError
@@ -21,7 +21,7 @@ from tests.support.hls.packaging import Origin, Picture, create_packager, read_r
 pytestmark = pytest.mark.skipif(shutil.which("ffmpeg") is None, reason="ffmpeg is not installed")
 
 PLAYLIST_NAME = "media-fmp4.m3u8"
-AUDIO_PID, PMT_PID = 0x101, 0x1000
+VIDEO_PID, AUDIO_PID, PMT_PID = 0x100, 0x101, 0x1000
 
 
 def decode_frames(data: bytes, kind: str, is_adts: bool = False) -> list[tuple[int, str]]:
@@ -262,6 +262,36 @@ def test_audio_whose_pes_packets_span_three_parts_is_complete(tmp_path):
     )
     assert len(frames) > 450
     assert [checksum for _, checksum in frames] == [checksum for _, checksum in expected_frames[: len(frames)]]
+
+
+def divide_pictures(data: bytes) -> bytes:
+    """Give each NAL unit its own PES packet, with the header of its picture."""
+    output, counter, packets = [], itertools.count(), split_packets(data)
+    video_packets = [packet for packet in packets if read_pid(packet) == VIDEO_PID]
+    starts = [index for index, packet in enumerate(video_packets) if is_unit_start(packet)]
+    pictures = (
+        b"".join(map(get_payload, video_packets[start:end])) for start, end in itertools.pairwise([*starts, None])
+    )
+    for packet in packets:
+        if read_pid(packet) != VIDEO_PID:
+            output.append(packet)
+        elif is_unit_start(packet):
+            header = (picture := next(pictures))[: 9 + picture[8]]
+            for unit in picture[len(header) :].split(b"\0\0\1")[1:]:
+                pes = header[:4] + bytes(2) + header[6:] + b"\0\0\0\1" + unit.rstrip(b"\0")
+                offsets = range(0, len(pes), 184)
+                output += [create_packet(VIDEO_PID, next(counter) % 16, pes[at : at + 184], not at) for at in offsets]
+    return b"".join(output)
+
+
+@pytest.mark.parametrize("options", [f"{sources.VIDEO_OPTIONS} -slices 3", sources.HEVC_OPTIONS])
+def test_picture_in_several_pes_packets_is_one_sample(tmp_path, options):
+    clip_path, recordings = sources.encode_clip(tmp_path / "clip.ts", 7, options), []
+    for data in clip_path.read_bytes(), divide_pictures(clip_path.read_bytes()):
+        clip_path.write_bytes(data)
+        recordings.append(record_edge(Origin().publish_clip(clip_path), playlist_name=PLAYLIST_NAME))
+    expected_frames, frames = (decode_frames(join_segments(recording), "v") for recording in recordings)
+    assert frames == expected_frames and len(frames) >= 149
 
 
 @pytest.mark.xfail(reason="TL3", strict=True, raises=AssertionError)

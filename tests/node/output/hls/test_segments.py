@@ -274,6 +274,20 @@ def test_new_session_starts_with_an_ended_publication_only_after_a_reconnection(
     assert set(old_names).isdisjoint(list_media_names(read_playlist(packager))) == (absence_s > 15)
 
 
+def test_next_publication_lists_no_segment_of_the_previous_one_as_a_gap():
+    origin, packager = Origin(), create_packager()
+    for frame in origin.publish_all(list_pictures(9)):
+        packager.write_frame(frame)
+    packager.end_publication(0.0)
+    old_playlist, origin.publishers[0] = read_playlist(packager, "media.m3u8"), object()
+    query, texts = "?_HLS_msn={}&_HLS_part={}".format(*old_playlist.preload_hint.uri.split(".")), []
+    for index, picture in enumerate(list_pictures(3)):
+        origin.publish(picture, 30 + index / 25)
+        packager.write_frame(origin.frames[0][-1])
+        texts.append(read_resource(packager, f"media.m3u8{query}") or b"")
+    assert texts[-1] and not any(old_playlist.segments[-1].uri.encode() in text for text in texts)
+
+
 @pytest.mark.parametrize("is_end_known", [False, True])
 def test_short_end_of_a_clip_is_only_ever_a_gap_for_chromium_if_the_next_follows_at_once(is_end_known):
     origin, packager = Origin(), create_packager()

@@ -16,6 +16,7 @@ import av
 from av.bitstream import BitStreamFilterContext
 
 from relaytree.node.ingest.audio_headers import AudioFormat, pad_audio_header, parse_audio_header
+from relaytree.node.ingest.mpegts_keyframes import has_first_slice
 from relaytree.node.ingest.mpegts_packets import PACKET_SIZE, TICKS_PER_S, read_pid, split_packets
 from relaytree.node.output.hls.elementary_streams import PesPacket, extract_parameter_sets, read_pes_packets
 from relaytree.node.output.hls.window import extract_tables
@@ -30,6 +31,7 @@ _MUXER_OPTIONS = {
     "use_editlist": "0",
     "write_btrt": "0",
 }
+_STREAM_TYPES = {"h264": 0x1B, "hevc": 0x24}
 _AUDIO_SYNC_BYTE = re.compile(rb"[\xff\x0b]")  # Of AAC and MPEG audio, and of AC-3.
 
 
@@ -54,9 +56,9 @@ class Muxer:
             media = tables + b"".join(packet for packet in split_packets(keyframe_part) if read_pid(packet) == pid)
             self._source = av.open(io.BytesIO(media), format="mpegts", options={"skip_frame": "nokey"})
             self._video = next((stream for stream in self._source.streams.video if stream.id == pid), None)
-            if self._video is None or self._video.cctx is None:
+            if self._video is None or self._video.cctx is None or self._video.cctx.name not in _STREAM_TYPES:
                 raise ValueError(f"PID {pid} has an unknown video codec; expected H.264 or H.265")
-            video_samples = [_Sample(_merge_packets(read_pes_packets(media, pid))[0].data, 0, 0, 1, True)]
+            video_samples = [_Sample(self._read_pictures(media)[0].data, 0, 0, 1, True)]
         self._audio_format = parse_audio_header(header := audio_track.header or b"")
         if self._audio_format is not None:
             self._audio_template = av.open(io.BytesIO(), "w", format="null")
@@ -78,7 +80,7 @@ class Muxer:
         self, part: bytes, previous_parts: bytes, time_us: int, duration_us: int, is_keyframe: bool, number: int
     ) -> bytes:
         """`time_us` is the date of the first picture. `number` rises from part to part."""
-        pictures = [] if self._video is None else _merge_packets(read_pes_packets(part, self._video.id))
+        pictures = self._read_pictures(part)
         audio_packets, previous_packets = self._read_audio(part), self._read_audio(previous_parts)
         times = (packet.decoding_time for packet in (*pictures, *audio_packets) if packet.decoding_time is not None)
         if (first_time := next(times, None)) is None:
@@ -108,6 +110,12 @@ class Muxer:
             for sample in self._split_audio(previous_packets + audio_packets, previous_size)
         ]
         return self._mux_samples(video_samples, audio_samples, number)[1]
+
+    def _read_pictures(self, media: bytes) -> list[PesPacket]:
+        if self._video is None:
+            return []
+        packets = _merge_packets(read_pes_packets(media, self._video.id))
+        return _merge_units(packets, _STREAM_TYPES[self._video.cctx.name])
 
     def _read_audio(self, media: bytes) -> list[PesPacket]:
         return read_pes_packets(media, self._audio_pid) if self._audio is not None and media else []
@@ -200,6 +208,19 @@ def _merge_packets(packets: list[PesPacket]) -> list[PesPacket]:
         elif pictures:
             pictures[-1] = pictures[-1]._replace(data=pictures[-1].data + packet.data)
     return pictures
+
+
+def _merge_units(packets: list[PesPacket], stream_type: int) -> list[PesPacket]:
+    """Join the packets of each picture. A muxer can give every NAL unit its own, with another picture's timestamp."""
+    groups: list[list[PesPacket]] = []
+    start = 0
+    for end, packet in enumerate(packets, 1):
+        if (is_first := has_first_slice(stream_type, packet.data)) is not None:
+            if is_first or not groups:
+                groups.append([])
+            groups[-1] += packets[start:end]
+            start = end
+    return [group[0]._replace(data=b"".join(packet.data for packet in group)) for group in groups]
 
 
 def _parse_frames(codec_name: str, data: bytes) -> Iterator[bytes]:

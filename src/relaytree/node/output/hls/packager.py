@@ -328,9 +328,7 @@ class Packager:
             return None
         if request.format.is_local and not (window.has_other_renditions or self._ensure_listed_media(window)):
             return None
-        if not window.count_complete_segments() and not (
-            window.segments[0].parts and playlists.lists_parts(window, request.format)
-        ):
+        if not (window.count_complete_segments() or self._can_list_placeholder(window, request.format)):
             return None
         if position is not None and not _is_listed(window, *position):
             return None
@@ -340,6 +338,12 @@ class Packager:
             playlist = playlists.render_media_playlist(window, self._list_other_renditions(), request.format, view)
         has_parts = window.has_parts if position else playlists.lists_parts(window, request.format)
         return Content([playlist], last_position=window.last_position if has_parts else None)
+
+    def _can_list_placeholder(self, window: SegmentWindow, playlist_format: PlaylistFormat) -> bool:
+        """It precedes the first parts, and must not take the number of a segment that has been listed."""
+        has_parts = bool(window.segments[-1].parts) and playlists.lists_parts(window, playlist_format)
+        index = window.first_listed_index - 1
+        return has_parts and not any(each.get_segment(index) for each in self._list_windows())
 
     def _select_view(self, window: SegmentWindow, request: PlaylistRequest) -> PlaylistView:
         if request.position is not None:
