@@ -129,3 +129,17 @@ def test_keepalives_follow_a_pause_in_which_the_publisher_became_silent(origin, 
     keepalive_time_ms = stream.keepalive_time_ms
     origin.network.run_for(0.4)
     assert stream.keepalive_time_ms > keepalive_time_ms
+
+
+@pytest.mark.parametrize("batch_size", [3, 5])
+def test_backlog_of_a_publisher_that_writes_in_batches_ends(origin, batch_size):
+    """XA1: the wait falls within each batch, although the publisher holds no backlog."""
+
+    def read_batch():
+        origin.source.drained_time_s = origin.network.now_s + batch_size * INTERVAL_S
+        return [origin.read_frame(0.0 if index else batch_size * INTERVAL_S) for index in range(batch_size)]
+
+    for is_throttled in [False] * 20 + [True] + [False] * 10:
+        origin.source.is_throttled = is_throttled
+        ages_s = read_batch()
+    assert ages_s == pytest.approx([0.0] * batch_size, abs=1e-5)

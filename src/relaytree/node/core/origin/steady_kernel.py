@@ -38,7 +38,7 @@ class StreamState(SharedRecord):
     # Until `backlog_end_s`, the publisher may hold frames that it has been unable to send since `backlog_start_s`.
     backlog_start_s: float
     backlog_end_s: float
-    backlog_wait_s: float  # The maximum of `wait_s` since that was last extended.
+    backlog_wait_s: float  # `wait_s` when that was last extended, or the most that the origin has caused since.
     unread_end_s: float  # Until then, the origin has probably left further frames unread.
     first_child_deadline_s: float
     has_unannounced_limit: bool  # The children do not know yet that the latest frames have expired.
@@ -55,8 +55,9 @@ def _record_arrival(
 ) -> None:
     """Set `wait_s`. A frame that may have waited is assumed to follow its predecessor at the stream's own interval."""
     step_s, stream.decoding_time_s = decoding_time_s - stream.decoding_time_s, decoding_time_s
+    may_have_waited = now_s > drained_time_s + MAX_UNREAD_DURATION_S
     if now_s >= stream.backlog_end_s:
-        stream.backlog_start_s = drained_time_s if now_s > drained_time_s + MAX_UNREAD_DURATION_S else now_s
+        stream.backlog_start_s = drained_time_s if may_have_waited else now_s
         stream.backlog_wait_s = 0.0
     if is_throttled:
         stream.backlog_end_s = now_s + BACKDATING_DURATION_S
@@ -76,7 +77,8 @@ def _record_arrival(
     has_waited = stream.wait_s > 0 and stream.backlog_start_s < now_s and may_have_backlog
     duration_s = min(BACKDATING_DURATION_S + stream.wait_s, PARENT_TIMEOUT_S)
     stream.unread_end_s = now_s + duration_s if has_waited else -math.inf
-    stream.backlog_wait_s = max(stream.backlog_wait_s, stream.wait_s)
+    if is_throttled or may_have_waited:  # Otherwise a rise is the publisher's own, as between two of its batches.
+        stream.backlog_wait_s = max(stream.backlog_wait_s, stream.wait_s)
     # While frames come faster than the stream's rate, the publisher is still sending its backlog.
     if now_s < stream.backlog_end_s and stream.wait_s < stream.backlog_wait_s - MAX_UNREAD_DURATION_S:
         stream.backlog_end_s, stream.backlog_wait_s = now_s + BACKDATING_DURATION_S, stream.wait_s
