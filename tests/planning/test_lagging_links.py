@@ -6,7 +6,7 @@ from relaytree.model.reports import NodeReport
 from relaytree.planning.availability.slow_links import CONFIRMATION_TIME_S, MIN_RETENTION_S
 from relaytree.planning.tables.saved_state import decode_state
 from tests.support.forwarding.small_clusters import start_cluster
-from tests.support.planning import EngineDriver, create_topology, create_trunk
+from tests.support.planning import EngineDriver, create_channel, create_topology, create_trunk
 
 
 def count_slow_resources(plan):
@@ -55,3 +55,22 @@ def test_resource_is_avoided_for_as_long_as_its_shortage_is_reported(fields, is_
         driver.engine.handle_report(NodeReport(2, 1, driver.plan.epoch))
     driver.run_for(MIN_RETENTION_S)
     assert count_slow_resources(driver.plan) == 0
+
+
+def test_throttled_relay_is_avoided_instead_of_the_parent_whose_channel_it_sheds():
+    """TH4: the relay and its children report each other, because they relay different channels."""
+    channels = [create_channel(f"channel-{index}") for index in range(12)]
+    topology = create_topology([4], [create_trunk(0, 1)], channels, egress_mbps=dict.fromkeys(range(1, 5), 80))
+    driver = EngineDriver(topology, [(channel, edge) for channel in range(12) for edge in range(1, 5)])
+    driver.settle()
+    links = {tuple(link) for link in driver.plan.links[["source", "target"]].tolist()}
+    relay, parent = next(link for link in sorted(links) if link[::-1] in links)
+    children = [target for source, target in links if source == relay]
+    assert len(children) > 1
+    for child in children:
+        driver.engine.handle_report(NodeReport(child, 1, driver.plan.epoch, lagging_sources=(relay,)))
+    driver.engine.handle_report(
+        NodeReport(relay, 1, driver.plan.epoch, lagging_sources=(parent,), shed_sources=(parent,))
+    )
+    driver.run_for(CONFIRMATION_TIME_S)
+    assert [row[:2] for row in decode_state(driver.plan.planner_state).slow_resources] == [("node", relay)]

@@ -283,14 +283,18 @@ class SlowLinks:
         return len({(kind, frozenset(ends)) for kind, *ends in causes})
 
     def _attribute_shortages(self, sources_by_target: dict[int, set[int]]) -> dict[LinkKey, SlowResource]:
-        """A node that is short of capacity explains the lag of every link from it and to it."""
+        """A node that is short of capacity explains the lag of every link from it and to it.
+
+        Its own parents look like slow senders too, so of two suspected ends, the one with more lagging links is short.
+        """
         keys = [(source, target) for target, sources in sources_by_target.items() for source in sorted(sources)]
         causes = self._attribute_lags([(source, target) for source, target in keys if source != target])
-        nodes = {source for source, target in keys if source == target} | self.slowness.nodes
-        nodes |= {cause.source for cause in causes.values() if cause.kind is ResourceKind.NODE}
+        known_nodes = {source for source, target in keys if source == target} | self.slowness.nodes
+        nodes = known_nodes | {cause.source for cause in causes.values() if cause.kind is ResourceKind.NODE}
+        link_counts = Counter(node for key in keys for node in key)
         for source, target in keys:
-            if target in nodes or source in nodes:
-                node = target if target in nodes else source
+            if suspects := [node for node in (target, source) if node in nodes]:
+                node = max(suspects, key=lambda node: math.inf if node in known_nodes else link_counts[node])
                 causes[source, target] = SlowResource(ResourceKind.NODE, node, node)
         return causes
 

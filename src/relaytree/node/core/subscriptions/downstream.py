@@ -427,6 +427,8 @@ class DownstreamManager:
         is_urgent = downstream.is_behind_origin and not channel.is_behind_origin  # The node's move may be held.
         if (route.candidate is not None and not is_urgent) or route.previous is not None:
             return
+        if channel.admission_state:  # No stream may depend on an admission probe.
+            return
         if route.active is not None and route.active.link.source == downstream.link.target:
             message = f"{node.plan.name} still receives the channel from {node.get_node_name(downstream.link.target)}"
             self.refuse_downstream(downstream, Refusal("unreachable", message))
