@@ -68,6 +68,22 @@ def test_queue_does_not_renew_a_measured_capacity():
     assert estimator.measured.get_kbps(10.0) == math.inf
 
 
+@pytest.mark.parametrize(
+    ("rates_kbps", "is_refuted"),
+    [([25_000] * 12, True), ([10_000] * 12, False), ([10_000] + [0] * 5 + [60_000] + [10_000] * 5, False)],
+    ids=["higher rate", "same rate", "retransmission"],
+)
+def test_only_a_higher_rate_refutes_a_measured_capacity_while_its_queue_lasts(rates_kbps, is_refuted):
+    estimator, received_kbit = CapacityEstimator(), 0.0
+    estimator.measured.record_limit(10_000, 1.0)
+    for step, rate_kbps in enumerate(rates_kbps):
+        received_kbit += rate_kbps / 20
+        lag_s = 0.2 + (step + 1) / 20 - received_kbit / OFFERED_KBPS
+        estimator.record_sample(round(125 * received_kbit), lag_s, OFFERED_KBPS, 1.0 + step / 20)
+    assert estimator.has_queue
+    assert estimator.measured.get_kbps(1.6) == (math.inf if is_refuted else 10_000)
+
+
 @pytest.mark.xfail(reason="RO3", strict=True)
 def test_bytes_that_a_retransmission_releases_are_no_headroom():
     """A bottleneck passes 10 Mbit/s. Two losses hold 0.3 s of it back, and one packet arrives between their repairs."""

@@ -5,9 +5,11 @@ import itertools
 import msgspec
 import pytest
 
+from relaytree.model.refusal import Refusal
 from relaytree.model.sizing import REPLAY_DURATION_S
 from relaytree.model.topology import Channel
-from relaytree.node.timing import AVOIDANCE_DURATION_S
+from relaytree.node.core.subscriptions import admission_probes
+from relaytree.node.timing import ADMISSION_TIMEOUT_S, AVOIDANCE_DURATION_S
 from tests.support.forwarding.checks import DELAY_BOUND_S, RECOVERY_BOUND_S, RecordingSink
 from tests.support.forwarding.overlay import DEFAULT_CHANNEL, Overlay, compute_limit_kbps
 from tests.support.forwarding.overloads import Metros, run_slowdown
@@ -289,3 +291,38 @@ def test_small_channel_leaves_a_link_that_the_backlog_of_a_removed_channel_fills
     assert [(sink.refusal, sink.gaps) for sink in sinks] == [(None, [])] * 2
     assert max(list_late_times_s(sinks), default=0.0) < start_s + RECOVERY_BOUND_S
     assert [overlay.get_parents(3, channel) for channel in range(2)] == [[2], [2]]
+
+
+def test_move_waits_for_the_admission_probe_of_its_new_parent():
+    overlay = start_overlay({1: (0, 0), 2: (0, 0)}, 1, 20_000)
+    network, sink = overlay.network, overlay.add_viewer(2, 0)
+    network.run_for(2.0)
+    parent, child = (overlay.get_process(node).core.state for node in (1, 2))
+    parent.incoming_links[0].capacity.measured.record_limit(1.0, parent.clock())
+    overlay.add_viewer(1, 0)
+    overlay.set_plan([{1: (0, 0), 2: (1, 0)}], 20_000)
+    states = set()
+    for _ in range(200):
+        network.run_for(0.01)
+        states.add((bool(parent.channels[0].admission_state), child.channels[0].route.active.link.source))
+    assert states == {(True, 0), (False, 0), (False, 1)}
+    assert (sink.refusal, sink.gaps) == (None, [])
+
+
+def test_doubtful_join_is_admitted_at_its_deadline_although_a_passing_queue_has_refused_it_once(monkeypatch):
+    """PL1: with packet loss, a path can always have a backlog, and never evidence."""
+    overlay = start_overlay({1: (0, 0), 2: (1, 1)}, 1, 20_000)
+    refusals = [Refusal("capacity", "link 0/1 has a queue")]
+    monkeypatch.setattr(
+        admission_probes,
+        "check_admission",
+        lambda node, *_: refusals.pop() if refusals and node.plan.index == 1 else None,
+    )
+    monkeypatch.setattr(admission_probes, "_is_doubtful", lambda *_: True)
+    monkeypatch.setattr(admission_probes, "_has_passed", lambda *_: False)
+    overlay.add_viewer(2, 0)
+    core = overlay.get_process(2).core
+    overlay.network.run_for(1.0)
+    assert not refusals and core.state.channels[0].admission_state
+    overlay.network.run_for(ADMISSION_TIMEOUT_S - 1.1)
+    assert core.get_overload(0) is None

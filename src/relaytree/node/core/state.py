@@ -442,7 +442,7 @@ class RouteState:
     has_retry_slot: bool = False  # A `RetryBudget` has set `retry_time_s`.
     refusal: Refusal | None = None  # Why the last request failed.
     is_blocked: bool = False  # Every parent was tried since the channel was last healthy.
-    probe_failure_time_s: float = -math.inf  # When an overload last refused or ended a join.
+    probe_failure_time_s: float = -math.inf  # When an overload last ended a granted subscription.
     is_detoured: bool = False
     # The plan's latest refusal that closed its subscriptions. Until the time, it is the cause of missing frames.
     displacement: Refusal | None = None

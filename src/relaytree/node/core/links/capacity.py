@@ -2,7 +2,7 @@
 
 import math
 from collections import deque
-from itertools import islice, pairwise
+from itertools import islice, pairwise, takewhile
 from typing import NamedTuple
 
 from relaytree.model.refusal import Refusal
@@ -136,10 +136,10 @@ class CapacityEstimator:
                 self._shortage_time_s = now_s
         elif self.capacity_kbps < math.inf:
             self._relieved_lag_s = 0.0
-            carried_kbps = _compute_rate_kbps(sample, samples[-1], MAX_LAG_S)
-            self.measured.record_carried_rate(carried_kbps)
-            self.capacity_kbps = max(self.capacity_kbps, carried_kbps)
+            self.capacity_kbps = max(self.capacity_kbps, _compute_rate_kbps(sample, samples[-1], MAX_LAG_S))
             self._peak_kbps = max(self._peak_kbps, self.capacity_kbps, self._compute_burst_kbps())
+        if self.measured.get_kbps(now_s) < math.inf:
+            self.measured.record_carried_rate(self._compute_proven_rate_kbps())
         self._carried_kbps *= 1 - _CARRIED_RATE_DECAY
         if not lag_s and len(samples) == samples.maxlen:
             self._carried_kbps = max(self._carried_kbps, _compute_rate_kbps(sample, samples[-1]))
@@ -230,6 +230,16 @@ class CapacityEstimator:
     def _list_queued_samples(self) -> list[_Sample]:
         start_s = max(self.queue_start_s, self._samples[0].time_s - ADMISSION_PROBE_DURATION_S)
         return [each for index, each in enumerate(self._samples) if each.time_s >= start_s or index < 2]
+
+    def _compute_proven_rate_kbps(self) -> float:
+        """Return a lower bound of the capacity since the latest evidence, whether or not the path has a queue.
+
+        Bytes that waited for a retransmission arrive at once, but have crossed the path during their lag.
+        """
+        samples = list(takewhile(lambda each: each.time_s >= self.measured.evidence_time_s, self._samples))
+        if len(samples) < 2:
+            return 0.0
+        return _compute_rate_kbps(samples[0], samples[-1], MAX_LAG_S + max(each.lag_s for each in samples))
 
     def _compute_burst_kbps(self) -> float:
         samples = self._samples

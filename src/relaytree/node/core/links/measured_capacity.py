@@ -20,7 +20,7 @@ class MeasuredCapacity:
         self._retention_s = retention_s
         self.evidence_start_s = self.evidence_time_s = -math.inf  # The first and last evidence of the latest queue.
         self.limit_kbps = math.inf
-        self._carried_kbps = 0.0  # The highest rate without a queue since `evidence_time_s`.
+        self._carried_kbps = 0.0  # The highest rate since `evidence_time_s`.
         self._probe_start_s = -math.inf  # Of the first of the present admission probes.
 
     def get_kbps(self, now_s: float) -> float:

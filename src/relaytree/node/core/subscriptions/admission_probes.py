@@ -235,15 +235,23 @@ def update_probes(node: NodeState, channels: Iterable[Channel], now_s: float) ->
 def _update_upstream(node: NodeState, upstream: Upstream, now_s: float) -> None:
     channel, state = upstream.channel, upstream.admission_state
     viewers = channel.viewers
+    if upstream.own_admission_state is AdmissionState.ABOVE_CAPACITY and _is_limit_refuted(node, upstream, now_s):
+        upstream.own_admission_state = AdmissionState.DOUBTFUL
     # A viewer starts with the next frame, which must arrive before its request times out.
     timeout_s = ADMISSION_PROBE_TIMEOUT_S - 1 / node.plan.directory.channels[channel.index].fps
     is_due = viewers.watcher is not None and timeout_s <= now_s - viewers.watch_time_s < ADMISSION_TIMEOUT_S
-    if state is AdmissionState.DOUBTFUL and is_due and not _has_failed_recently(channel, now_s):
+    if upstream.admission_state is AdmissionState.DOUBTFUL and is_due and not _has_failed_recently(channel, now_s):
         upstream.own_admission_state = upstream.parent_admission_state = AdmissionState.ADMITTED
     elif upstream.own_admission_state and now_s >= upstream.admission_time_s and _has_passed(node, upstream, now_s):
         upstream.own_admission_state = AdmissionState.ADMITTED
     if upstream.admission_state is not state:
         node.mark_changed(channel)
+
+
+def _is_limit_refuted(node: NodeState, upstream: Upstream, now_s: float) -> bool:
+    estimators = _list_estimators(node, upstream.link, upstream.kind, now_s)
+    is_measured = any(estimator.measured.get_kbps(now_s) < math.inf for estimator in estimators)
+    return not (is_measured or check_shared_trunk(node, upstream.channel, upstream.link, now_s - AVOIDANCE_DURATION_S))
 
 
 def _has_passed(node: NodeState, upstream: Upstream, now_s: float) -> bool:

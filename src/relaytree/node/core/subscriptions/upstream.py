@@ -332,8 +332,9 @@ class UpstreamManager:
     def _record_shedding(self, upstream: Upstream, refusal: Refusal) -> None:
         channel = upstream.channel
         route = channel.route
-        route.overload, route.probe_failure_time_s = refusal, self._node.clock()
-        route.is_shed |= upstream.phase is Phase.GRANTED
+        route.overload = refusal
+        if upstream.phase is Phase.GRANTED:  # A request is also refused for a passing queue, which is no evidence.
+            route.is_shed, route.probe_failure_time_s = True, self._node.clock()
         if upstream.is_repair:
             self._node.shed_repair_epochs[channel.index] = self._node.plan.epoch
         if route.is_shed:
