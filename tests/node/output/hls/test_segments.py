@@ -317,6 +317,21 @@ def test_former_origin_is_listed_until_the_player_has_its_last_segment():
     assert all(read_resource(packager, f"{first_index + offset}.ts") for offset in range(5))
 
 
+@pytest.mark.parametrize(("hole_s", "is_continuation"), [(0.4, True), (8, False)])
+def test_warm_edge_starts_sessions_throughout_a_change_of_origin(hole_s, is_continuation):
+    packager, successor = create_packager(), Origin()
+    successor.numberings[0]._segment_index = 10**9
+    for frame in Origin().publish_all(list_pictures(14)):
+        packager.write_frame(frame)
+    for index, picture in enumerate(list_pictures(7)):
+        successor.publish(picture, 14 + hole_s + index / 25)
+        packager.write_frame(successor.frames[0][-1])
+        assert packager.is_startable == packager.prepare_start(PlaylistFormat()) == (is_continuation or index >= 150)
+        for name in ("segments.m3u8", "media.m3u8") if packager.is_startable else ():
+            playlist = read_playlist(packager, name)
+            assert len(list_media_names(playlist)) >= 3 and (playlist.media_sequence > 10**9) == (index >= 150)
+
+
 def test_one_freeze_of_the_source_changes_neither_the_parts_nor_the_target_duration():
     pictures = [picture for index, picture in enumerate(list_pictures(30)) if not 293 <= index < 315]
     recording = record_edge(Origin().publish_all(pictures))

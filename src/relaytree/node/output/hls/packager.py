@@ -17,7 +17,7 @@ from relaytree.node.interface import RECORD_OFFSET, Buffer, HistoryOutline
 from relaytree.node.output.hls import playlists, resumption
 from relaytree.node.output.hls.fmp4 import Fmp4Converter
 from relaytree.node.output.hls.playlists import COMMON_VIEW, PlaylistCache, PlaylistFormat, PlaylistView
-from relaytree.node.output.hls.window import MAX_WINDOW_BYTES, SegmentWindow, can_start_window
+from relaytree.node.output.hls.window import MAX_RECONNECTION_TARGET_COUNT, MAX_WINDOW_BYTES, SegmentWindow, can_start_window
 from relaytree.node.stamps import MIN_SEGMENT_COUNT, PAYLOAD_OFFSET, Rendition, split_frame
 from relaytree.node.workers.hls_messages import NO_POSITION, PlayerPosition
 from relaytree.runtime.http import HttpError, parse_integer
@@ -125,6 +125,7 @@ class Packager:
         self._handle_change, self._list_other_renditions = handle_change, list_other_renditions
         self._window: SegmentWindow | None = None
         self._former_windows: list[SegmentWindow] = []  # Oldest first.
+        self._is_former_live = False  # The newest one has a full playlist, and the present window followed it at once.
         self._last_frame: Buffer | None = None
         self._is_resuming = False  # The next frame may be a later keyframe, without a gap marker before it.
         self._playlists = PlaylistCache(list_other_renditions)  # Of `_window`.
@@ -138,9 +139,10 @@ class Packager:
     @property
     def is_startable(self) -> bool:
         """Whether every player can start with the present playlist."""
-        if self._window is None or self._window.count_live_segments() < MIN_SEGMENT_COUNT:
+        if (window := self._window) is None:
             return False
-        return self._window.count_arrived_segments() >= MIN_SEGMENT_COUNT
+        is_full = min(window.count_live_segments(), window.count_arrived_segments()) >= MIN_SEGMENT_COUNT
+        return is_full or self._starts_with_former_window()
 
     def prepare_start(self, playlist_format: PlaylistFormat) -> bool:
         """Return whether a player can start that accepts fewer than `MIN_SEGMENT_COUNT` segments.
@@ -148,10 +150,10 @@ class Packager:
         One that may fetch parts rarely needs a segment that is pending, and then waits for it. A script does fetch
         them. Any other starts once it lacks only the segment that is in transfer.
         """
-        if (window := self._window) is None or not window.count_live_segments():
-            return False
         if self.is_startable:
             return True
+        if (window := self._window) is None or not window.count_live_segments():
+            return False
         if (
             window.measure_publication_us() < _MIN_START_DURATION_US
             and window.count_live_segments() < MIN_SEGMENT_COUNT
@@ -287,6 +289,12 @@ class Packager:
         windows = self._former_windows[::-1]
         return windows if self._window is None else [self._window, *windows]
 
+    def _starts_with_former_window(self) -> bool:
+        """Return whether new sessions do, because a change of origin has left the present window too short."""
+        if (window := self._window) is None or window.is_closed or not (self._is_former_live and self._former_windows):
+            return False
+        return window.position[0] < window.start_index + MIN_SEGMENT_COUNT
+
     def _ensure_listed_media(self, window: SegmentWindow) -> bool:
         """Return whether the playlist has no pending segment. If the history is late, it begins after them."""
         if window.find_pending_index() < window.first_listed_index:
@@ -304,6 +312,8 @@ class Packager:
         if request.position is not None:
             return newest_former if is_changing and request.position <= newest_former.last_position else None
         segment_index, is_prefetching = request.player_position
+        if not (segment_index or request.format.is_for_script) and self._starts_with_former_window():
+            return newest_former
         if window is None or window.first_listed_index == window.start_index:  # Later, waiting would skip even more.
             for former, following in itertools.pairwise([*self._former_windows, None]):
                 if former is None or former.get_segment(segment_index) is None:
@@ -419,7 +429,9 @@ class Packager:
         else:
             self._playlists.clear()
             if window is not None:
-                window.close(window.measure_silence_s(frame))
+                window.close(silence_s := window.measure_silence_s(frame))
+                is_recent = silence_s <= MAX_RECONNECTION_TARGET_COUNT * window.target_duration_s
+                self._is_former_live = is_recent and window.count_arrived_segments() >= MIN_SEGMENT_COUNT
                 self._former_windows += [window] * bool(window.segments[0].parts)
             self._window = SegmentWindow(frame, payload, stamp) if can_start_window(frame, stamp) else None
         if self._former_windows:

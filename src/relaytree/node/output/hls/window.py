@@ -30,7 +30,7 @@ MAX_WINDOW_BYTES = 128 << 20
 _MAX_PART_BYTES = MAX_WINDOW_BYTES // 4
 _MAX_SKIPPED_SEGMENT_COUNT = LISTED_TARGET_COUNT
 # After a longer absence of the publisher, in target durations, no new session starts with the earlier segments.
-_MAX_RECONNECTION_TARGET_COUNT = 2
+MAX_RECONNECTION_TARGET_COUNT = 2
 _MIN_DURATION_US = 1000
 
 
@@ -199,7 +199,7 @@ class SegmentWindow:
             segment.is_interrupted |= segment.is_end_recent or not self.is_closed
             segment.is_end_recent = False
             self._add_missing_segments(stamp, is_continuous)
-        if self.is_closed and self.measure_silence_s(frame) > _MAX_RECONNECTION_TARGET_COUNT * self.target_duration_s:
+        if self.is_closed and self.measure_silence_s(frame) > MAX_RECONNECTION_TARGET_COUNT * self.target_duration_s:
             self._publication_start_index = stamp.segment_index
         self.is_closed, self._stamp_time_us = False, _read_origin_time_us(frame)
         if not stamp.part_index:
