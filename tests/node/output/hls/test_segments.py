@@ -332,6 +332,27 @@ def test_warm_edge_starts_sessions_throughout_a_change_of_origin(hole_s, is_cont
             assert len(list_media_names(playlist)) >= 3 and (playlist.media_sequence > 10**9) == (index >= 150)
 
 
+@pytest.mark.parametrize(("stop_s", "is_gap"), [(1.5, False), (4, True)])
+def test_segment_whose_audio_outlasts_its_video_is_a_gap_for_chromium(stop_s, is_gap):
+    pictures = list_pictures(8) + [Picture(None, False)] * round(25 * stop_s) + list_pictures(3, start_s=9.4 + stop_s)
+    frames = Origin().publish_all(pictures)
+    assert ("#EXT-X-GAP" in record_edge(frames, playlist_name="segments.m3u8").playlists[-1][1]) == is_gap
+    assert "GAP" not in record_edge(frames).playlists[-1][1]
+
+
+@pytest.mark.xfail(reason="U5", strict=True, raises=AssertionError)
+def test_successor_with_a_slow_clock_repeats_no_number():
+    origin, successor = Origin(), Origin()
+    origin.publish_all(list_pictures(8))
+    for index, picture in enumerate(list_pictures(8)):
+        successor.publish(picture, 8 + index / 25 - 7)  # Its clock is 7 s behind.
+    assert (
+        check_recordings(record_edge(origin.frames[0]))
+        .keys()
+        .isdisjoint(check_recordings(record_edge(successor.frames[0])))
+    )
+
+
 def test_one_freeze_of_the_source_changes_neither_the_parts_nor_the_target_duration():
     pictures = [picture for index, picture in enumerate(list_pictures(30)) if not 293 <= index < 315]
     recording = record_edge(Origin().publish_all(pictures))

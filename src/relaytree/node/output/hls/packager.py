@@ -17,7 +17,12 @@ from relaytree.node.interface import RECORD_OFFSET, Buffer, HistoryOutline
 from relaytree.node.output.hls import playlists, resumption
 from relaytree.node.output.hls.fmp4 import Fmp4Converter
 from relaytree.node.output.hls.playlists import COMMON_VIEW, PlaylistCache, PlaylistFormat, PlaylistView
-from relaytree.node.output.hls.window import MAX_RECONNECTION_TARGET_COUNT, MAX_WINDOW_BYTES, SegmentWindow, can_start_window
+from relaytree.node.output.hls.window import (
+    MAX_RECONNECTION_TARGET_COUNT,
+    MAX_WINDOW_BYTES,
+    SegmentWindow,
+    can_start_window,
+)
 from relaytree.node.stamps import MIN_SEGMENT_COUNT, PAYLOAD_OFFSET, Rendition, split_frame
 from relaytree.node.workers.hls_messages import NO_POSITION, PlayerPosition
 from relaytree.runtime.http import HttpError, parse_integer

@@ -109,13 +109,13 @@ def _is_short(window: SegmentWindow, segment: Segment) -> bool:
 
 
 def _is_remainder(window: SegmentWindow, segment: Segment) -> bool:
-    """Return whether an interruption has cut the complete `segment` short.
+    """Return whether an interruption has cut the complete `segment`, or its video, short.
 
     It is listed only after the interruption. If Chromium's player has stalled by then, so little media before a hole
     does not restart it. A series of such segments, as from a playout of clips, stops that player too.
     """
     is_cut = segment.is_last and segment.is_interrupted and _is_short(window, segment)
-    return is_cut or any(part.data is None for part in segment.parts)
+    return is_cut or segment.has_long_hole or any(part.data is None for part in segment.parts)
 
 
 def _get_listed_duration_s(window: SegmentWindow, segment: Segment, playlist_format: PlaylistFormat) -> float:

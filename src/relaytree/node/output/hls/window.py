@@ -32,6 +32,7 @@ _MAX_SKIPPED_SEGMENT_COUNT = LISTED_TARGET_COUNT
 # After a longer absence of the publisher, in target durations, no new session starts with the earlier segments.
 MAX_RECONNECTION_TARGET_COUNT = 2
 _MIN_DURATION_US = 1000
+_MAX_HOLE_US = 2_000_000  # Chromium's player fails at a longer one.
 
 
 class Part(msgspec.Struct, frozen=True, gc=False):
@@ -54,6 +55,7 @@ class Segment:
     is_last: bool = False  # Of its publication, its timeline or its origin.
     is_interrupted: bool = False  # Its end became known only after an outage, or the same origin continued at once.
     is_end_recent: bool = False  # Its publication has just ended, so `is_interrupted` may still become True.
+    has_long_hole: bool = False  # Other streams have continued for over `_MAX_HOLE_US` after its last picture.
     is_pending: bool = False  # Its parts are from an outline, and lack their media.
     keyframe_start: bytes = b""  # Of the latest keyframe that began a segment.
     audio: AudioTrack = NO_AUDIO_TRACK
@@ -194,7 +196,7 @@ class SegmentWindow:
         if has_open_part and is_next and is_continuous and duration_us <= 1e6 * MAX_KEYFRAME_INTERVAL_S:
             self._close_part(duration_us)
         elif has_open_part:
-            self._close_part(self._estimate_open_duration_us())
+            self._close_last_part()
         if stamp.segment_index > segment_index:
             segment.is_interrupted |= segment.is_end_recent or not self.is_closed
             segment.is_end_recent = False
@@ -220,7 +222,7 @@ class SegmentWindow:
             self.segments[-1].is_end_recent = False
             return
         if self._has_open_part:
-            self._close_part(self._estimate_open_duration_us())
+            self._close_last_part()
         self.is_closed = self.segments[-1].is_last = True
         self.segments[-1].is_interrupted = silence_s > self.target_duration_s
         if not self.segments[-1].parts and len(self.segments) > 1:
@@ -243,10 +245,11 @@ class SegmentWindow:
                 segment.size_bytes, segment.is_pending, segment.part_lines = 0, False, {}
                 self._publication_start_index = max(self._publication_start_index, segment.index + 1)
 
-    def _estimate_open_duration_us(self) -> int:
+    def _close_last_part(self) -> None:
         """No stamp gives the end of the last part before a discontinuity. Every edge derives it from the same times."""
         duration_us = _read_origin_time_us(self._last_frame) - self._stamp_time_us
-        return min(max(duration_us, self.part_target_us // 10), self.part_target_us)
+        self.segments[-1].has_long_hole = duration_us > self.part_target_us + _MAX_HOLE_US
+        self._close_part(min(max(duration_us, self.part_target_us // 10), self.part_target_us))
 
     def _close_part(self, duration_us: int) -> None:
         segment = self.segments[-1]
