@@ -270,3 +270,16 @@ async def test_dashboard_plays_the_selected_channel_or_shows_the_refusal(cluster
     script = "const video = document.getElementById('player'); return video.currentTime > 3 && video.videoWidth"
     assert await wait_until(partial(evaluate, script), RECOVERY_TIMEOUT_S) == 320
     assert cluster.tokens["view"] not in await evaluate("return location.href")
+
+    label_script, other_edge = "return document.getElementById('player-label').textContent", sources.EDGES[1]
+    assert await evaluate(label_script) == f"Playing news at {EDGE}"
+    await evaluate(
+        f"const input = document.getElementById('edge'); input.value = '{other_edge}';"
+        "input.dispatchEvent(new Event('change'))"
+    )
+    await wait_until(partial(evaluate, f"{label_script} === 'Playing news at {other_edge}'"), RECOVERY_TIMEOUT_S)
+    assert (await evaluate("return document.getElementById('player').src")).startswith(cluster.urls[other_edge])
+    for edge in sources.EDGES:
+        cluster.signal_process(edge, signal.SIGKILL)
+    error_script = f"return document.getElementById('player-error').textContent.includes('{other_edge}')"
+    await wait_until(partial(evaluate, error_script), RECOVERY_TIMEOUT_S)

@@ -1,8 +1,11 @@
 """An operator finds past incidents with the dashboard alone, and with `relaytree timeline`."""
 
 import asyncio
+import contextlib
 import re
 import shutil
+import time
+from datetime import UTC, datetime
 
 import pytest
 from selenium.webdriver.common.by import By
@@ -126,3 +129,56 @@ async def test_long_list_opens_and_a_text_selection_survives_updates(browser, de
     event = "new PointerEvent('pointerdown', {bubbles: true})"
     await page.evaluate(f"document.querySelector('circle[data-site=far]').dispatchEvent({event})")
     await page.wait_for_panel("Nodes of far", "far-1\tedge\t0\t0\t0\tdrained")
+
+
+async def test_past_instant_of_a_channel_at_an_edge_shows_its_drain_and_its_missing_publisher(browser, deployment):
+    page, operator = Page(browser, deployment), deployment.operator
+    await page.open_planner("planner-1")
+    async with Client(deployment.tokens.view) as viewer, contextlib.AsyncExitStack() as subscriptions:
+        async with deployment.publish_frames("origin", "news"):
+            for edge, viewer_count in ("far-1", 11), ("near-1", 170):
+                subscription = viewer.subscribe(deployment.get_url(edge), "news", viewer_count=viewer_count)
+                await subscriptions.enter_async_context(subscription)
+            await page.wait_for_panel("Tree of news (181 viewers)")
+            await asyncio.sleep(2)  # Audiences are sampled each second.
+        await page.wait_for_panel("State: impaired", r"without a publisher: news\t181")
+        await operator.run_command("drain", "node:far-1")
+        await asyncio.sleep(3)
+        instant = f"{datetime.fromtimestamp(time.time(), UTC):%FT%T}"
+        await asyncio.sleep(1)
+    await operator.run_command("undrain", "node:far-1")
+    async with deployment.publish_frames("origin", "news"):
+        await page.wait_for_panel("State: healthy")
+        for name, text in ("channel", "news"), ("edge", "far-1"), ("since", instant), ("until", instant):
+            await page.enter_filter(name, text)
+        expected = r":\d\d\tchange\tdrained: node:far-1", r":\d\d\timpaired\t[^\n]*without a publisher: news\t11\b"
+        text = await page.wait_for_panel(f"Timeline of news at far-1 since {instant} until {instant}", *expected)
+    assert "back in service" not in text
+
+
+async def test_page_survives_bad_filters_and_follows_removals_and_replacements(browser, deployment):
+    page, operator = Page(browser, deployment), deployment.operator
+    await page.open_planner("planner-2")
+    for name, text in ("channel", "news"), ("edge", "far-1"), ("view-token", deployment.tokens.view):
+        await page.enter_filter(name, text)
+    script = (  # A planner that has just started may lack the origin's report.
+        "const button = document.getElementById('play'), text = document.getElementById('player-error').textContent;"
+        "if (text.includes('news has no publisher')) return true;"
+        "if (button.textContent === 'Play') button.click()"
+    )
+    await wait_until(lambda: page.evaluate(script), 30)
+    urls = await page.evaluate("return performance.getEntriesByType('resource').map(entry => entry.name)")
+    assert all(url.startswith(deployment.get_url("planner-2")) for url in urls)
+
+    await operator.run_command("apply", network.write_scenario_files(deployment, channels=CHANNELS[1:]))
+    for name, text in ("site", "nowhere"), ("since", "today"), ("until", "now"):
+        await page.enter_filter(name, text)
+    await page.wait_for_panel("Ignored filters", "site 'nowhere'", "since='today'", "only the timeline uses it")
+    await page.wait_for_panel("Timeline of news at far-1 until now", r"news \(remove channel\)")
+    for title in "Tree of", "Inputs", "Refusals", "Largest trunks":
+        await page.wait_for_panel(title)
+
+    replacement = "replace", "planner-1", "--address", f"{deployment.host}:7050"
+    await operator.run_command(*replacement)
+    script = f"return document.querySelector('#planners a').href.includes('{deployment.host}:7150')"
+    await wait_until(lambda: page.evaluate(script), 30)

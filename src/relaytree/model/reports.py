@@ -84,8 +84,9 @@ class NodeReport(msgspec.Struct, omit_defaults=True, tag=True, gc=False):
     refused_requests: tuple[tuple[int, str], ...] = ()
     # Of those with the reason `no_publisher`: the channels that have no open stream either.
     streamless_channels: tuple[int, ...] = ()
-    # Origins only: the channels whose connected publishers have all stalled at some time in the last few seconds.
+    # Origins only: the channels whose publishers all stall, and those for which that has held in the last seconds.
     interrupted_channels: tuple[int, ...] = ()
+    recently_interrupted_channels: tuple[int, ...] = ()
     # Origins only: the descriptors that the meters have published, where they differ from the plan's.
     descriptors: dict[int, Descriptor] = {}
     # Origins only: the descriptors without the meters' guesses, which apply if a link cannot grow.

@@ -32,6 +32,7 @@ class RecentFailures:
     def __init__(self) -> None:
         self._refusals = _ExpiringSet[tuple[int, str]](_REFUSAL_RETENTION_S)
         self._stalled_channels = _ExpiringSet[int](_STALL_RETENTION_S)
+        self._interrupted_channels: tuple[int, ...] = ()
 
     def record_refusal(self, channel: int, reason: str) -> None:
         """Record an answer 503 to a viewer."""
@@ -46,8 +47,10 @@ class RecentFailures:
                 started_channels.add(channel)
                 if now_s < publisher.frame_time_s + interval_s + _MIN_STALL_DURATION_S:
                     sending_channels.add(channel)
-        self._stalled_channels.add_keys(started_channels - sending_channels)
+        self._interrupted_channels = tuple(sorted(started_channels - sending_channels))
+        self._stalled_channels.add_keys(self._interrupted_channels)
 
     def complete_report(self, report: NodeReport) -> None:
         report.refused_requests = self._refusals.list_keys()
-        report.interrupted_channels = self._stalled_channels.list_keys()
+        report.interrupted_channels = self._interrupted_channels
+        report.recently_interrupted_channels = self._stalled_channels.list_keys()

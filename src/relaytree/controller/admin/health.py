@@ -14,6 +14,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from relaytree.consensus.service import ReplicaService
+from relaytree.controller.admin.audiences import Audience, create_audience, group_audiences
 from relaytree.controller.admin.live_demand import get_live_demand
 from relaytree.controller.admin.problem_checks import (
     Observations,
@@ -22,7 +23,7 @@ from relaytree.controller.admin.problem_checks import (
     find_published_channels,
     list_late_pairs,
 )
-from relaytree.controller.admin.problems import Finding, Health, ProblemKind, ProblemTable
+from relaytree.controller.admin.problems import WATCH_TIME_SAVE_INTERVAL_S, Finding, Health, ProblemKind, ProblemTable
 from relaytree.controller.admin.timeline.changes import list_publisher_changes, list_replaced_publishers
 from relaytree.controller.admin.timeline.downstream import DownstreamSites
 from relaytree.controller.admin.timeline.entry import create_node_scope
@@ -93,8 +94,9 @@ class HealthMonitor:
         self._frontend_names = {frontend.name for frontend in config.frontends}
         self._problems = problems
         self._leadership_start_time_s, self._update_count = math.inf, 0
-        self._audiences: dict[int, tuple[int, float]] = {}  # By channel: its viewers, and when it last had any.
-        self._refused_audiences: dict[int, int] = {}
+        self._audiences: dict[int, tuple[Audience, float]] = {}  # By channel: its viewers, and when it last had any.
+        self._refused_audiences: dict[int, Audience] = {}
+        self._start_time_s = time.monotonic()
         self._unserved = UnservedPairs()
         self._downstream_sites = DownstreamSites()
         self.sampled_health: Health | None = None  # Of the latest sample.
@@ -183,25 +185,35 @@ class HealthMonitor:
         while True:
             now_s, start_cpu_time_s = time.monotonic(), time.process_time()
             if (plan := self._replica.saved.plan) is not None:
-                channels, edges, counts = await get_live_demand(self._replica, plan.topology)
-                is_refused = await asyncio.to_thread(find_refused_pairs, plan, channels, edges)
-                self._refused_audiences = _sum_by_index(channels[is_refused], counts[is_refused])
-                self._update_audiences(plan, await asyncio.to_thread(_sum_by_index, channels, counts), now_s)
+                demand = await get_live_demand(self._replica, plan.topology)
+                self._refused_audiences = await asyncio.to_thread(_group_refused_audiences, plan, demand)
+                self._update_audiences(plan, await asyncio.to_thread(group_audiences, demand), now_s)
             await asyncio.sleep(
                 max(SAMPLE_INTERVAL_S, (time.process_time() - start_cpu_time_s) / _MAX_DEMAND_CPU_FRACTION)
             )
 
-    def _update_audiences(self, plan: Plan, viewer_counts: dict[int, int], now_s: float) -> None:
+    def _update_audiences(self, plan: Plan, current_audiences: dict[int, Audience], now_s: float) -> None:
         """A channel without a publisher keeps its largest audience, because its viewers leave for that reason."""
         published_channels = find_published_channels(plan, self._replica.get_reports())
         audiences = {
-            channel: (count, time_s)
-            for channel, (count, time_s) in self._audiences.items()
+            channel: (audience, time_s)
+            for channel, (audience, time_s) in (self._restore_audiences() | self._audiences).items()
             if channel not in published_channels and now_s < time_s + _AUDIENCE_RETENTION_S
         }
-        for channel, count in viewer_counts.items():
-            audiences[channel] = max(count, audiences.get(channel, (0, now_s))[0]), now_s
+        for channel, audience in current_audiences.items():
+            retained = audiences.get(channel, (audience, now_s))[0]
+            audiences[channel] = retained if retained.viewer_count > audience.viewer_count else audience, now_s
         self._audiences = audiences  # It is never modified, because a thread reads it.
+
+    def _restore_audiences(self) -> dict[int, tuple[Audience, float]]:
+        """Return the viewers before this process's start, of the channels that are saved as `no_publisher`."""
+        clock_offset_s, audiences = time.time() - time.monotonic(), {}
+        for entry in self._problems.list_saved_entries(ProblemKind.NO_PUBLISHER):
+            if entry.viewer_count and entry.scope.channel is not None:
+                saved_time_s = (entry.watch_time_s or math.inf) + WATCH_TIME_SAVE_INTERVAL_S - clock_offset_s
+                audience = create_audience({})._replace(viewer_count=entry.viewer_count)  # The row has the locations.
+                audiences[entry.scope.channel] = audience, min(saved_time_s, self._start_time_s)
+        return audiences
 
     def _collect_observations(self, plan: Plan, last_reports: Reports) -> Observations:
         topology = plan.topology
@@ -212,13 +224,15 @@ class HealthMonitor:
         channels = {index for index, channel in enumerate(topology.channels) if not channel.is_removed}
         late_channels, late_edges, _ = list_late_pairs(reports)
         late_demand = _select_demand(last_reports, late_channels, late_edges)
+        audiences, clock_offset_s = self._audiences, time.time() - time.monotonic()
         return Observations(
             plan=plan,
             reports=reports,
-            audiences={channel: count for channel, (count, _) in self._audiences.items() if channel in channels},
+            audiences={channel: audience for channel, (audience, _) in audiences.items() if channel in channels},
+            watch_times_s={channel: time_s + clock_offset_s for channel, (_, time_s) in audiences.items()},
             lost_edge_audiences=dict.fromkeys(nodes & plan.lost_nodes, 0) | lost_counts,
             refused_audiences=self._refused_audiences,
-            late_audiences=_sum_by_index(late_demand.channels, late_demand.viewer_counts),
+            late_audiences=group_audiences(late_demand),
             unserved_audiences=self._unserved_viewer_counts,
         )
 
@@ -243,6 +257,11 @@ class HealthMonitor:
                     yield Finding(
                         ProblemKind.PARTITIONED_NODES, node.name, scope=create_node_scope(plan.topology, [index])
                     )
+
+
+def _group_refused_audiences(plan: Plan, demand: DemandRows) -> dict[int, Audience]:
+    is_refused = find_refused_pairs(plan, demand.channels, demand.edges)
+    return group_audiences(DemandRows(*(column[is_refused] for column in demand)))
 
 
 def _count_viewers(reports: Reports, pairs: Sequence[Pair]) -> dict[Pair, int]:

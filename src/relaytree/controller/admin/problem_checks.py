@@ -8,14 +8,16 @@ from collections.abc import Iterable, Iterator, Mapping
 from dataclasses import dataclass
 from functools import cached_property
 
+import msgspec
 import numpy as np
 from numpy.typing import NDArray
 
+from relaytree.controller.admin.audiences import Audience, create_audience
 from relaytree.controller.admin.drains import find_closed_channels
 from relaytree.controller.admin.input_table import iterate_inputs
 from relaytree.controller.admin.names import format_name_list, list_edges
 from relaytree.controller.admin.problems import Finding, ProblemKind, State
-from relaytree.controller.admin.timeline.entry import Scope, create_node_scope, create_scope
+from relaytree.controller.admin.timeline.entry import MAX_NODE_COUNT, Scope, create_node_scope, create_scope
 from relaytree.model.input_health import InputHealth
 from relaytree.model.plan import Plan
 from relaytree.model.reports import PAIR_SIZE_BYTES, NodeReport
@@ -39,10 +41,11 @@ def find_published_channels(plan: Plan, reports: Mapping[int, NodeReport]) -> se
 class Observations:
     plan: Plan
     reports: Mapping[int, NodeReport]  # Of the nodes that are neither lost nor removed.
-    audiences: Mapping[int, int]  # The viewers of each watched channel.
+    audiences: Mapping[int, Audience]  # Of each watched channel.
+    watch_times_s: Mapping[int, float]  # The Unix time at which each of those last had a viewer.
     lost_edge_audiences: Mapping[int, int]  # By lost edge of which the planner has a report.
-    refused_audiences: Mapping[int, int]  # By channel: its viewers at the edges where the plan refuses it.
-    late_audiences: Mapping[int, int]  # By channel: its viewers at the edges where it is late.
+    refused_audiences: Mapping[int, Audience]  # By channel: its viewers at the edges where the plan refuses it.
+    late_audiences: Mapping[int, Audience]  # By channel: its viewers at the edges where it is late.
     unserved_audiences: Mapping[Pair, int]  # Of the planned pairs that stay without a working parent.
 
     @cached_property
@@ -58,6 +61,20 @@ class Observations:
         channels, starts = np.unique(rows["channel"], return_index=True)
         groups = zip(channels.tolist(), np.split(rows["edge"], starts)[1:], strict=True)
         return {channel: edges.tolist() for channel, edges in groups if channel in self.channel_names}
+
+    @cached_property
+    def node_sites(self) -> NDArray[np.intp]:
+        return np.array([node.site for node in self.plan.topology.nodes], np.intp)
+
+    def create_channel_finding(
+        self, kind: ProblemKind, channel: int, audience: Audience | None, detail: str, scope: Scope
+    ) -> Finding:
+        name = self.channel_names[channel]
+        if audience is None:
+            return Finding(kind, name, None, detail, None, scope)
+        return Finding(
+            kind, name, audience.viewer_count, detail, None, scope, audience.create_breakdown(self.node_sites)
+        )
 
     def get_node_name(self, node: int) -> str:
         return self.plan.topology.nodes[node].name
@@ -77,8 +94,8 @@ def find_problems(observations: Observations) -> Iterator[Finding]:
 
 def _check_plan(observations: Observations) -> Iterator[Finding]:
     plan, topology, origin_audiences = observations.plan, observations.plan.topology, Counter[int]()
-    for channel, viewer_count in observations.audiences.items():
-        origin_audiences[plan.get_active_origin(channel)] += viewer_count
+    for channel, audience in observations.audiences.items():
+        origin_audiences[plan.get_active_origin(channel)] += audience.viewer_count
     for index in plan.lost_nodes:
         if (node := topology.nodes[index]).is_removed:
             continue
@@ -146,16 +163,20 @@ def _check_publishers(observations: Observations) -> Iterator[Finding]:
     published_channels = find_published_channels(plan, reports)
     requested_channels = {channel for report in reports.values() for channel, _ in report.refused_requests}
     stalled_channels = {
-        channel
+        channel: channel in report.interrupted_channels
         for node, report in reports.items()
-        for channel in report.interrupted_channels
+        for channel in report.recently_interrupted_channels
         if channel in observations.channel_names and plan.get_active_origin(channel) == node
     }
     for channel in (audiences.keys() | requested_channels) & observations.channel_names.keys():
         if channel not in published_channels or channel in stalled_channels:
             kind = ProblemKind.STALLED_PUBLISHERS if channel in published_channels else ProblemKind.NO_PUBLISHER
-            name, scope = observations.channel_names[channel], observations.create_source_scope(channel)
-            yield Finding(kind, name, audiences.get(channel), scope=scope)
+            scope = observations.create_source_scope(channel)
+            finding = observations.create_channel_finding(kind, channel, audiences.get(channel), "", scope)
+            if kind is ProblemKind.NO_PUBLISHER:
+                yield finding._replace(watch_time_s=int(observations.watch_times_s.get(channel, 0)))
+            else:
+                yield finding._replace(is_over=not stalled_channels[channel])
 
 
 def _check_inputs(observations: Observations) -> Iterator[Finding]:
@@ -170,8 +191,8 @@ def _check_inputs(observations: Observations) -> Iterator[Finding]:
         is_visible = any(
             health.state == "active" and set(health.recent_errors) - {"pat_errors", "pmt_errors"} for _, health in items
         )
-        viewer_count = observations.audiences.get(channel) if is_visible and kind is ProblemKind.SOURCE_ERRORS else None
-        state = State.IMPAIRED if viewer_count else State.DEGRADED
+        audience = observations.audiences.get(channel) if is_visible and kind is ProblemKind.SOURCE_ERRORS else None
+        state = State.IMPAIRED if audience else State.DEGRADED
         if kind is ProblemKind.SOURCE_ERRORS and not any(health.has_repeated_errors for _, health in items):
             state = State.HEALTHY  # Among thousands of sources, one has always just lost a datagram.
         detail = "; ".join(
@@ -180,7 +201,7 @@ def _check_inputs(observations: Observations) -> Iterator[Finding]:
             for node, health in items
         )
         scope = create_scope(channel, [node for node, _ in items])
-        yield Finding(kind, observations.channel_names[channel], viewer_count, detail, state, scope)
+        yield observations.create_channel_finding(kind, channel, audience, detail, scope)._replace(state=state)
 
 
 def _check_pairs(observations: Observations) -> Iterator[Finding]:
@@ -198,10 +219,11 @@ def _check_pairs(observations: Observations) -> Iterator[Finding]:
         for channel, edges in edges_by_channel.items():
             yield channel, edges, describe_edges(edges)
 
-    def create_finding(kind: ProblemKind, channel: int, edges: list[int], count: int | None, detail: str) -> Finding:
-        return Finding(
-            kind, names[channel], count, detail, scope=observations.create_node_scope(*edges, channel=channel)
-        )
+    def create_finding(
+        kind: ProblemKind, channel: int, edges: list[int], audience: Audience | None, detail: str
+    ) -> Finding:
+        scope = observations.create_node_scope(*edges, channel=channel)
+        return observations.create_channel_finding(kind, channel, audience, detail, scope)
 
     for channel, edges in observations.refused_edges.items():
         detail = f"at {len(edges)} edge{'s' * (len(edges) > 1)}"
@@ -209,17 +231,26 @@ def _check_pairs(observations: Observations) -> Iterator[Finding]:
             ProblemKind.REFUSED_PAIRS, channel, edges, observations.refused_audiences.get(channel), detail
         )
     for channel, edges, location in group_edges(observations.unserved_audiences):
-        viewer_count = sum(observations.unserved_audiences[channel, edge] for edge in edges)
-        yield create_finding(ProblemKind.UNSERVED_PAIRS, channel, edges, viewer_count, location)
+        audience = create_audience({edge: observations.unserved_audiences[channel, edge] for edge in edges})
+        yield create_finding(ProblemKind.UNSERVED_PAIRS, channel, edges, audience, location)
     late_pairs = list_late_pairs(reports)
     late_channels, late_edges, delays_ms = late_pairs.take(late_pairs[0].argsort(kind="stable"), axis=1)
     channels, starts = np.unique(late_channels, return_index=True)
     groups = (each.tolist() for each in np.split(late_edges, starts)[1:])
     max_delays_ms = np.maximum.reduceat(delays_ms, starts).tolist()
-    for channel, edges, delay_ms in zip(channels.tolist(), groups, max_delays_ms, strict=True):
+    for channel, start, edges, delay_ms in zip(channels.tolist(), starts.tolist(), groups, max_delays_ms, strict=True):
         if channel in names:
             detail = f"{delay_ms} ms {describe_edges(edges)}"
-            yield create_finding(ProblemKind.DELAY, channel, edges, observations.late_audiences.get(channel), detail)
+            finding = create_finding(
+                ProblemKind.DELAY, channel, edges, observations.late_audiences.get(channel), detail
+            )
+            if finding.breakdown is not None:
+                values = zip(edges, delays_ms[start : start + MAX_NODE_COUNT].tolist(), strict=False)
+                edge_delays_ms = tuple(values) if len(edges) <= MAX_NODE_COUNT else None
+                finding = finding._replace(
+                    breakdown=msgspec.structs.replace(finding.breakdown, edge_delays_ms=edge_delays_ms)
+                )
+            yield finding
 
 
 def list_late_pairs(reports: Mapping[int, NodeReport]) -> NDArray[np.uint32]:

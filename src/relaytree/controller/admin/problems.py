@@ -13,8 +13,17 @@ from typing import NamedTuple
 import msgspec
 
 from relaytree.controller.admin.names import format_name_list
-from relaytree.controller.admin.timeline.entry import Scope, TimelineEntry, find_largest_count
+from relaytree.controller.admin.timeline.entry import (
+    Breakdown,
+    Scope,
+    TimelineEntry,
+    find_largest_count,
+    merge_breakdowns,
+)
 from relaytree.controller.admin.timeline.store import Timeline, decode_entries, encode_entries
+
+# The saved `watch_time_s` of a row is at most this much behind.
+WATCH_TIME_SAVE_INTERVAL_S = 30
 
 
 class State(StrEnum):
@@ -82,6 +91,9 @@ class Finding(NamedTuple):
     detail: str = ""
     state: State | None = None  # None: that of `kind`.
     scope: Scope = Scope()  # For searches of the timeline.
+    breakdown: Breakdown | None = None  # Likewise.
+    is_over: bool = False  # Only the kind's window keeps it listed, so its entry has ended.
+    watch_time_s: int = 0  # As in `TimelineEntry`.
 
 
 class ProblemRow(msgspec.Struct, frozen=True):
@@ -136,9 +148,17 @@ class ProblemTable:
         for finding in findings:
             key, row = (finding.kind.value, finding.name), self._rows.get((finding.kind, finding.name))
             if row is None or row.finding != finding:
-                state = (finding.state or finding.kind.state).value
+                end_time_s = ((row and row.entry.end_time_s) or int(unix_time_s)) if finding.is_over else None
                 entry = TimelineEntry(
-                    *key, int(unix_time_s), None, finding.scope, finding.detail, state, finding.viewer_count
+                    *key,
+                    int(unix_time_s),
+                    end_time_s,
+                    finding.scope,
+                    finding.detail,
+                    (finding.state or finding.kind.state).value,
+                    finding.viewer_count,
+                    breakdown=finding.breakdown,
+                    watch_time_s=finding.watch_time_s,
                 )
                 entry = _merge_entries(row and row.entry, entry)
             else:
@@ -154,15 +174,23 @@ class ProblemTable:
         if is_detection_complete:
             entries += map(self._inherited_rows.pop, self._inherited_rows.keys() - self._rows.keys())
         self.timeline.add_unsaved_entries(
-            msgspec.structs.replace(entry, end_time_s=max(entry.start_time_s, int(unix_time_s)))
+            msgspec.structs.replace(entry, end_time_s=max(entry.start_time_s, entry.end_time_s or int(unix_time_s)))
             for entry in sorted(entries, key=lambda entry: (entry.kind, entry.name))
             if entry.kind != ProblemKind.NO_LEADER  # The entry of the change of leader has that period.
         )
 
     def has_unsaved_changes(self) -> bool:
-        return (
-            bool(self.timeline.unsaved_entries) or self._rows.keys() | self._inherited_rows.keys() != self._saved_keys
+        if self.timeline.unsaved_entries or self._rows.keys() | self._inherited_rows.keys() != self._saved_keys:
+            return True
+        return any(
+            row.entry.watch_time_s > saved.watch_time_s + WATCH_TIME_SAVE_INTERVAL_S
+            for key, saved in self._inherited_rows.items()
+            if key[0] == ProblemKind.NO_PUBLISHER and (row := self._rows.get(key)) is not None
         )
+
+    def list_saved_entries(self, kind: ProblemKind) -> list[TimelineEntry]:
+        """Return the saved rows of `kind` that are not known to have ended."""
+        return [entry for entry in self._inherited_rows.values() if entry.kind == kind]
 
     def list_entries(self) -> list[TimelineEntry]:
         """Return the rows that are not known to have ended."""
@@ -201,7 +229,7 @@ class ProblemTable:
 
 
 def _merge_entries(earlier: TimelineEntry | None, later: TimelineEntry) -> TimelineEntry:
-    """Return the first start time, the last detail, and the worst state, scope and number of viewers."""
+    """Return the first start time, the worst state and scope, and the largest number of viewers with its detail."""
     if earlier is None:
         return later
     return msgspec.structs.replace(
@@ -210,6 +238,9 @@ def _merge_entries(earlier: TimelineEntry | None, later: TimelineEntry) -> Timel
         scope=earlier.scope.merge(later.scope),
         state=State.IMPAIRED.value if earlier.state == State.IMPAIRED else later.state,
         viewer_count=find_largest_count((earlier.viewer_count, later.viewer_count)),
+        detail=earlier.detail if (earlier.viewer_count or 0) > (later.viewer_count or 0) else later.detail,
+        breakdown=merge_breakdowns(earlier.breakdown, later.breakdown),
+        watch_time_s=max(earlier.watch_time_s, later.watch_time_s),
     )
 
 

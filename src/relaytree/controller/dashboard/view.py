@@ -80,7 +80,8 @@ def create_drain_panels(plan: Plan) -> list[Panel]:
     return [Table("Drained", ["kind", "targets"], rows, is_wide=True)] if rows else []
 
 
-def create_path_panel(explanation: Explanation) -> Table:
+def create_path_panel(explanation: Explanation, has_stalled: bool) -> Table:
+    """`has_stalled` is whether the channel has the problem `stalled_publishers`, which outlasts the stall."""
     has_video = explanation.no_video_reason is None and explanation.viewer_count > 0
     if explanation.refusal is not None:
         summary = f"refused, {explanation.refusal.message}"
@@ -90,6 +91,8 @@ def create_path_panel(explanation: Explanation) -> Table:
         summary = f"late, {explanation.late_delay_ms} of {explanation.delay_bound_ms:g} ms"
     elif not explanation.path:
         summary = "no path is reserved"
+    elif has_stalled:
+        summary = f"{explanation.viewer_count:,} viewers, with video again after a stall of the publisher"
     else:
         summary = (
             f"{explanation.viewer_count:,} viewers, {explanation.delay_ms:.0f} of {explanation.delay_bound_ms:g} ms"

@@ -81,7 +81,9 @@ async def serve_planner(
         admin_api = AdminApi(config, settings, replica, billed_log, service, health_monitor)
         admin_api.credential_file = credential_file
         admin_api.add_routes(http_server)
-        dashboard = Dashboard(options.name, config, replica, service, health_monitor, billed_log.problems)
+        dashboard = Dashboard(
+            options.name, config, options.config_directory, replica, service, health_monitor, billed_log.problems
+        )
         dashboard.add_routes(http_server)
         _add_metrics(http_server.metrics, replica, service, health_monitor)
         stack.push_async_callback(http_server.close)

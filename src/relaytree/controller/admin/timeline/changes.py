@@ -7,15 +7,18 @@ from collections.abc import Iterator, Mapping, Set
 from datetime import UTC, datetime
 from functools import partial
 from operator import attrgetter
+from typing import get_args
 
 from relaytree.controller.admin.input_table import iterate_inputs
 from relaytree.controller.admin.timeline.downstream import MAX_TRACED_RESOURCE_COUNT, add_downstream_sites
 from relaytree.controller.admin.timeline.entry import ChangeKind, Scope, TimelineEntry, create_node_scope, create_scope
 from relaytree.controller.admin.timeline.store import Publisher
 from relaytree.controller.admin.topology_changes import list_differences
+from relaytree.model.credentials import CredentialKind
 from relaytree.model.directives import AudienceEvent
 from relaytree.model.plan import Plan
 from relaytree.model.reports import NodeReport
+from relaytree.model.topology import Topology
 from relaytree.planning.topology_transition import compute_target_topology
 
 Change = tuple[ChangeKind, str, Scope, str]  # With the name and the detail.
@@ -23,6 +26,7 @@ Change = tuple[ChangeKind, str, Scope, str]  # With the name and the detail.
 _get_operator_directives = attrgetter(
     "drained_nodes", "drained_trunks", "drained_sites", "events", "capacity_change", "credentials"
 )
+_get_event_definition = attrgetter("channel", "edges", "sites", "viewer_count", "start_time_s", "end_time_s")
 
 
 def has_changes(previous: Plan, plan: Plan) -> bool:
@@ -100,6 +104,15 @@ def list_drains(plan: Plan) -> dict[str, Scope]:
     }
 
 
+def list_drain_targets(topology: Topology) -> set[str]:
+    """Return every key that `list_drains` can have with `topology`."""
+    return {
+        *(f"site:{site.name}" for site in topology.sites),
+        *(f"node:{node.name}" for node in topology.nodes if not node.is_removed),
+        *(f"trunk:{topology.format_trunk(trunk.sites)}" for trunk in topology.trunks),
+    }
+
+
 def _create_entry(change: Change, time_s: float) -> TimelineEntry:
     kind, name, scope, detail = change
     return TimelineEntry(kind.value, name, int(time_s), int(time_s), scope, detail)
@@ -114,8 +127,14 @@ def _find_topology_changes(previous: Plan, plan: Plan) -> Iterator[Change]:
         **{("node", node.name): create_node_scope(new, [index]) for index, node in enumerate(new.nodes)},
         **{("channel", channel.name): Scope(index) for index, channel in enumerate(new.channels)},
     }
-    for difference in list_differences(old, new):
+    differences = list_differences(old, new)
+    is_traced = sum(difference.kind in ("site", "node") for difference in differences) <= MAX_TRACED_RESOURCE_COUNT
+    for difference in differences:
         scope = scopes.get((difference.kind, difference.name), Scope())
+        if difference.kind in ("site", "node"):
+            # An origin can also concern the sites of the channels for which it stands by.
+            is_origin = any(new.nodes[node].role == "origin" for node in scope.nodes)
+            scope = add_downstream_sites(previous, scope) if is_traced and not is_origin else Scope(nodes=scope.nodes)
         detail = f"{difference.action} {difference.kind}" + (f": {difference.details}" if difference.details else "")
         yield ChangeKind.APPLY, difference.name, scope, detail
 
@@ -125,7 +144,9 @@ def _find_drains(previous: Plan, plan: Plan) -> Iterator[Change]:
     for target in sorted(targets := new.keys() - old.keys()):
         is_traced = len(targets) <= MAX_TRACED_RESOURCE_COUNT
         yield ChangeKind.DRAIN, target, add_downstream_sites(previous, new[target]) if is_traced else Scope(), ""
-    for target in sorted(old.keys() - new.keys()):
+    if ended_targets := old.keys() - new.keys():
+        ended_targets &= list_drain_targets(compute_target_topology(plan))  # The entry of a removal ends a drain.
+    for target in sorted(ended_targets):
         if not (old[target].nodes and old[target].nodes <= plan.directives.drained_nodes):  # Its site's drain has it.
             # No plan still shows which sites the drain affected, and each of them must find its end.
             yield ChangeKind.UNDRAIN, target, Scope(nodes=old[target].nodes), ""
@@ -134,22 +155,29 @@ def _find_drains(previous: Plan, plan: Plan) -> Iterator[Change]:
 def _find_events(time_s: float, previous: Plan, plan: Plan) -> Iterator[Change]:
     def describe_event(event: AudienceEvent) -> str:
         start, end = (datetime.fromtimestamp(value_s, UTC) for value_s in (event.start_time_s, event.end_time_s))
-        return f"{event.viewer_count:,} viewers from {start:%FT%TZ} to {end:%FT%TZ}"
+        location = f"at {len(event.edges):,} edge{'s' * (len(event.edges) != 1)}"
+        return f"{event.viewer_count:,} viewers {location} from {start:%FT%TZ} to {end:%FT%TZ}"
 
     old = {event.name: event for event in previous.directives.events}
     for event in plan.directives.events:
-        old_event, detail = old.pop(event.name, None), describe_event(event)
-        if old_event is None or (old_event.channel, describe_event(old_event)) != (event.channel, detail):
-            yield ChangeKind.EVENT, event.name, Scope(event.channel), detail
+        old_event = old.pop(event.name, None)
+        if old_event is None or _get_event_definition(old_event) != _get_event_definition(event):
+            yield ChangeKind.EVENT, event.name, Scope(event.channel), describe_event(event)
     for event in old.values():
         if event.end_time_s > time_s:
             yield ChangeKind.EVENT, event.name, Scope(event.channel), "removed"
 
 
 def _find_rotations(previous: Plan, plan: Plan) -> Iterator[Change]:
-    old, new = ({(item.kind, item.version) for item in side.directives.credentials} for side in (previous, plan))
-    for kind in sorted({kind for kind, version in new - old if version}):
-        yield ChangeKind.TOKEN_ROTATION, kind, Scope(), ""
+    """`token rotate` first only adds its credential. The second step ends the others, unless there are none."""
+    for kind in sorted(get_args(CredentialKind)):
+        old, new = ([item for item in side.directives.credentials if item.kind == kind] for side in (previous, plan))
+        current = [item for item in new if item.expiry_time_s is None]
+        is_complete = (
+            len(current) == 1 and current[0].version and current[0].version not in [item.version for item in old]
+        )
+        if is_complete and [item.value for item in old] != [current[0].value]:
+            yield ChangeKind.TOKEN_ROTATION, kind, Scope(), ""
 
 
 def _find_failovers(previous: Plan, plan: Plan) -> Iterator[Change]:

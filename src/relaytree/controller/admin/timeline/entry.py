@@ -4,11 +4,15 @@ from collections.abc import Collection, Iterable
 from enum import StrEnum
 
 import msgspec
+import numpy as np
 
 from relaytree.model.topology import Topology
 
 # A larger set is replaced by the next wider scope, which bounds the size of an entry.
-_MAX_NODE_COUNT, _MAX_SITE_COUNT = 16, 64
+MAX_NODE_COUNT, _MAX_SITE_COUNT = 16, 64
+
+COUNT_DTYPE = np.dtype("<u4")
+EdgeValues = tuple[tuple[int, int], ...]  # (edge, value)
 
 
 class ChangeKind(StrEnum):
@@ -53,13 +57,45 @@ def create_scope(
 ) -> Scope:
     return Scope(
         channel,
-        frozenset(nodes if len(nodes) <= _MAX_NODE_COUNT else ()),
+        frozenset(nodes if len(nodes) <= MAX_NODE_COUNT else ()),
         None if sites is None or len(sites) > _MAX_SITE_COUNT else frozenset(sites),
     )
 
 
 def create_node_scope(topology: Topology, nodes: Collection[int], channel: int | None = None) -> Scope:
     return create_scope(channel, nodes, {topology.nodes[node].site for node in nodes})
+
+
+class Breakdown(msgspec.Struct, frozen=True, array_like=True, gc=False):
+    """The largest values of a channel's problem at each location. None: there are too many locations."""
+
+    site_viewer_counts: bytes | None  # `COUNT_DTYPE` by site. Later sites have 0.
+    edge_viewer_counts: EdgeValues | None
+    edge_delays_ms: EdgeValues | None = ()
+
+
+def merge_breakdowns(first: Breakdown | None, second: Breakdown | None) -> Breakdown | None:
+    if first is None or second is None or first == second:
+        return second if first is None else first
+    return Breakdown(
+        _merge_site_counts(first.site_viewer_counts, second.site_viewer_counts),
+        _merge_edge_values(first.edge_viewer_counts, second.edge_viewer_counts),
+        _merge_edge_values(first.edge_delays_ms, second.edge_delays_ms),
+    )
+
+
+def _merge_site_counts(first: bytes | None, second: bytes | None) -> bytes | None:
+    if first is None or second is None:
+        return None
+    first, second = first.ljust(len(second), b"\0"), second.ljust(len(first), b"\0")
+    return bytes(np.maximum(np.frombuffer(first, COUNT_DTYPE), np.frombuffer(second, COUNT_DTYPE)).data)
+
+
+def _merge_edge_values(first: EdgeValues | None, second: EdgeValues | None) -> EdgeValues | None:
+    if first is None or second is None:
+        return None
+    values = dict(sorted(first + second))  # The last value of an edge is its largest.
+    return tuple(values.items()) if len(values) <= MAX_NODE_COUNT else None
 
 
 class TimelineEntry(msgspec.Struct, frozen=True, array_like=True, gc=False):
@@ -72,6 +108,8 @@ class TimelineEntry(msgspec.Struct, frozen=True, array_like=True, gc=False):
     state: str | None = None  # Of a problem.
     viewer_count: int | None = None  # The most that were affected at one time. None: unknown.
     occurrence_count: int = 1  # Above 1 after `merge_repeated_entries`.
+    breakdown: Breakdown | None = None
+    watch_time_s: int = 0  # Of a missing publisher: when its channel last had a viewer. 0: unknown.
 
 
 def find_largest_count(counts: Iterable[int | None]) -> int | None:
@@ -91,6 +129,7 @@ def merge_repeated_entries(entries: Iterable[TimelineEntry]) -> list[TimelineEnt
                 scope=earlier.scope.merge(entry.scope),
                 viewer_count=find_largest_count((earlier.viewer_count, entry.viewer_count)),
                 occurrence_count=earlier.occurrence_count + entry.occurrence_count,
+                breakdown=merge_breakdowns(earlier.breakdown, entry.breakdown),
             )
         merged[key] = entry
     return list(merged.values())

@@ -1,6 +1,7 @@
 """Searching the timeline by time, channel, site and node."""
 
 import asyncio
+import heapq
 import math
 import re
 import time
@@ -14,7 +15,9 @@ import msgspec
 
 from relaytree.controller.admin.names import find_site, format_name_list
 from relaytree.controller.admin.problems import ProblemKind, ProblemTable
+from relaytree.controller.admin.timeline.drain_periods import list_drain_periods
 from relaytree.controller.admin.timeline.entry import ChangeKind, TimelineEntry
+from relaytree.controller.admin.timeline.selection import Selection
 from relaytree.controller.admin.timeline.store import SavedTimeline
 from relaytree.model.errors import InputError
 from relaytree.model.topology import Channel, Node, Topology
@@ -36,25 +39,15 @@ class _Parameters(msgspec.Struct, frozen=True):
 
 @dataclass(frozen=True)
 class TimelineQuery:
-    topology: Topology
+    selection: Selection
     start_time_s: float
     end_time_s: float
-    channel: int | None
-    site: int | None
-    node: int | None
     max_line_count: int
 
     def matches_entry(self, entry: TimelineEntry) -> bool:
-        scope = entry.scope
         if entry.start_time_s > self.end_time_s or (entry.end_time_s or math.inf) < self.start_time_s:
             return False
-        if None not in (self.channel, scope.channel) and self.channel != scope.channel:
-            return False
-        if self.site is not None and scope.sites is not None and self.site not in scope.sites:
-            return False
-        if self.node is None or scope.nodes:
-            return self.node is None or self.node in scope.nodes
-        return scope.sites is None or self.topology.nodes[self.node].site in scope.sites
+        return self.selection.matches_entry(entry)
 
 
 class TimelineRow(msgspec.Struct, frozen=True):
@@ -72,7 +65,7 @@ class TimelineLine(msgspec.Struct, frozen=True):
     """The entries that have one kind, state, start and end."""
 
     start_time: datetime
-    end_time: datetime | None  # None: the problem persists.
+    end_time: datetime | None  # None: the problem or drain persists.
     kind: str
     state: str | None  # None: a change.
     viewer_count: int | None
@@ -106,7 +99,7 @@ def parse_query(topology: Topology, parameters: Mapping[str, str], now_s: float)
         _find_name("node", topology.nodes, query.node),
     )
     site = find_site(topology, query.site) if query.site else None
-    return TimelineQuery(topology, start_time_s, end_time_s, channel, site, node, query.limit)
+    return TimelineQuery(Selection(topology, channel, site, node), start_time_s, end_time_s, query.limit)
 
 
 def search_timeline(
@@ -115,8 +108,16 @@ def search_timeline(
     """Return the matching lines that ended last. `later_entries` are unsaved or persist."""
     groups: dict[tuple[int, int | None, str, str | None], list[TimelineEntry]] = {}
     batches = chain([later_entries], saved.iterate_entries(query.start_time_s, query.end_time_s))
+    entries = (
+        each
+        for each in chain.from_iterable(map(reversed, batches))
+        if query.matches_entry(each) and each.kind != ChangeKind.DRAIN
+    )
+    drains = sorted(
+        filter(query.matches_entry, list_drain_periods(saved, query.selection.topology)), key=_get_end_time_s
+    )
     is_truncated, last_end_time_s = False, None
-    for index, entry in enumerate(filter(query.matches_entry, chain.from_iterable(map(reversed, batches)))):
+    for index, entry in enumerate(heapq.merge(entries, reversed(drains), key=_get_end_time_s, reverse=True)):
         key = entry.start_time_s, entry.end_time_s, entry.kind, entry.state
         if key in groups or len(groups) < query.max_line_count:
             groups.setdefault(key, []).append(entry)
@@ -127,16 +128,20 @@ def search_timeline(
             is_truncated = True
             break
     keys = sorted(groups, key=lambda key: (key[0], _KIND_RANKS.get(key[2], 0)))
-    return TimelineReport([_create_line(groups[key]) for key in keys], is_truncated)
+    return TimelineReport([_create_line(groups[key], query.selection) for key in keys], is_truncated)
 
 
 def get_description(kind: str) -> str:
     return _DESCRIPTIONS.get(kind, kind)
 
 
-def _create_line(entries: Sequence[TimelineEntry]) -> TimelineLine:
+def _get_end_time_s(entry: TimelineEntry) -> float:
+    return math.inf if entry.end_time_s is None else entry.end_time_s
+
+
+def _create_line(entries: Sequence[TimelineEntry], selection: Selection) -> TimelineLine:
     first, ordered_entries = entries[0], sorted(entries, key=lambda entry: entry.name)
-    rows = [TimelineRow(item.name, item.detail, item.viewer_count, item.occurrence_count) for item in ordered_entries]
+    rows = [TimelineRow(item.name, *selection.describe_entry(item), item.occurrence_count) for item in ordered_entries]
     viewer_counts = [row.viewer_count for row in rows if row.viewer_count is not None]
     return TimelineLine(
         start_time=datetime.fromtimestamp(first.start_time_s, UTC),
@@ -150,12 +155,14 @@ def _create_line(entries: Sequence[TimelineEntry]) -> TimelineLine:
 
 
 def _parse_time(parameter: str, text: str, now_s: float) -> float:
+    if text.strip() == "now":
+        return now_s
     if match := re.fullmatch(r"(\d{1,9}(?:\.\d+)?) ?([smhd])", text.strip()):
         return now_s - float(match[1]) * _UNIT_DURATIONS_S[match[2]]
     try:
         value = datetime.fromisoformat(text.strip())
     except ValueError as error:
-        expected = "an age such as 90s, 10m, 2h or 7d, or a time such as 2027-01-09T20:15"
+        expected = "an age such as 90s, 10m, 2h or 7d, now, or a time such as 2027-01-09T20:15"
         raise InputError(f"{parameter}={text[:40]!r}; expected {expected}") from error
     return value.replace(tzinfo=value.tzinfo or UTC).timestamp()
 
