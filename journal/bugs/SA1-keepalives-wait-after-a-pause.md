@@ -7,6 +7,6 @@ about 0.7 s after the origin had resumed. Their channels had a frame every 2 s, 
 
 **Fix.** If a stall of the origin explains the wait, keepalives wait longer only while the publisher may hold a backlog behind a full window. The tester's script then ended none.
 
-**Cost.** None. A wide channel that fills its window in a pause, and is silent afterwards, still has the longer wait.
+**Cost.** None. [XA3](XA3-full-window-withholds-keepalives.md) is the remainder.
 
 **Test.** `test_keepalives_follow_a_pause_in_which_the_publisher_became_silent` in `tests/node/core/test_unread_frames.py`.

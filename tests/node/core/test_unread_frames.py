@@ -143,3 +143,18 @@ def test_backlog_of_a_publisher_that_writes_in_batches_ends(origin, batch_size):
         origin.source.is_throttled = is_throttled
         ages_s = read_batch()
     assert ages_s == pytest.approx([0.0] * batch_size, abs=1e-5)
+
+
+def test_keepalives_follow_a_pause_in_which_the_publisher_filled_the_window_and_became_silent(origin):
+    """XA3: a backlog behind that window would have followed at once."""
+    origin.overlay.add_viewer(1)
+    for _ in range(10):
+        origin.source.drained_time_s = origin.network.now_s + INTERVAL_S
+        origin.read_frame(INTERVAL_S)
+    origin.network.pause_process(0, 1.0)
+    origin.source.is_throttled = True
+    assert origin.read_frame(0.999) > 0.5
+    stream = origin.overlay.get_process(0).core.state.channels[0].stream
+    keepalive_time_ms = stream.keepalive_time_ms
+    origin.network.run_for(0.4)
+    assert stream.keepalive_time_ms > keepalive_time_ms

@@ -72,9 +72,8 @@ def _record_arrival(
     interval_s = step_s if 0 <= step_s < REPLAY_DURATION_S else stream.frame_interval_s
     stream.frame_time_s = min(now_s, max(stream.frame_time_s + interval_s, min_time_s, stream.source_start_time_s))
     stream.wait_s = max(0.0, now_s - stream.frame_time_s - MAX_UNREAD_DURATION_S)
-    # A stall explains the wait, so further frames are unread only if the publisher may hold some.
-    may_have_backlog = now_s >= stream.backdating_end_s or now_s < stream.backlog_end_s
-    has_waited = stream.wait_s > 0 and stream.backlog_start_s < now_s and may_have_backlog
+    # If a stall explains the wait, any further frames of the publisher arrive before `backdating_end_s`.
+    has_waited = stream.wait_s > 0 and stream.backlog_start_s < now_s and now_s >= stream.backdating_end_s
     duration_s = min(BACKDATING_DURATION_S + stream.wait_s, PARENT_TIMEOUT_S)
     stream.unread_end_s = now_s + duration_s if has_waited else -math.inf
     if is_throttled or may_have_waited:  # Otherwise a rise is the publisher's own, as between two of its batches.
