@@ -1,5 +1,6 @@
 """Writing files that only their owner may read, and that survive a power loss."""
 
+import errno
 import fcntl
 import os
 import tempfile
@@ -9,7 +10,13 @@ from pathlib import Path
 
 
 def write_private_file(path: Path, content: bytes) -> None:
-    """Write `path` so that a reader, also after a power loss, finds either the old or the new content."""
+    """Write `path` so that a reader, also after a power loss, finds either the old or the new content.
+
+    A symbolic link stays, and its target is written.
+    """
+    if path.exists() and not path.is_file():
+        raise OSError(errno.EINVAL, "not a regular file", str(path))
+    path = Path(os.path.realpath(path))
     create_private_directory(path.parent)
     try:
         descriptor, temporary_name = tempfile.mkstemp(dir=path.parent)
