@@ -245,3 +245,16 @@ def test_removed_relay_whose_address_is_reused_hands_over() -> None:
     last_plan = [result.plan for result in driver.results if result.plan.topology.nodes[relay].is_retiring][-1]
     assert not find_route_senders(last_plan)[:, [relay, len(nodes)]].any()  # The successor cannot run yet.
     assert driver.plan.topology.nodes[relay].is_removed
+
+
+def test_drain_of_a_retiring_node_ends_with_its_removal() -> None:
+    """XC3: the node is no longer in the topology, so `undrain` could not name it."""
+    driver, relay = start_full_chain(8)
+    topology = driver.plan.topology
+    nodes = tuple(replace(node, is_removed=index == relay) for index, node in enumerate(topology.nodes))
+    driver.engine.set_topology(replace(topology, nodes=nodes))
+    driver.run_for(0.01)
+    assert driver.plan.topology.nodes[relay].is_retiring
+    driver.engine.set_directives(Directives(drained_nodes=frozenset({relay})))
+    driver.run_for(10)
+    assert driver.plan.topology.nodes[relay].is_removed and not driver.plan.directives.drained_nodes

@@ -3,6 +3,7 @@
 import msgspec
 
 from relaytree.model.credentials import Credential, merge_credentials
+from relaytree.model.topology import Topology
 
 # Capacity for an audience event is reserved this long before it starts.
 EVENT_LEAD_TIME_S = 60.0
@@ -45,6 +46,10 @@ class Directives(msgspec.Struct, frozen=True):
     # Set by the planner: the drained origins that `drain` has called safe to stop. They publish nothing.
     closed_origins: frozenset[int] = frozenset()
     credentials: tuple[Credential, ...] = ()  # Empty: the tokens of config.json.
+
+    def select_drained_nodes(self, topology: Topology) -> frozenset[int]:
+        """Return the drained nodes that `topology` has not removed."""
+        return frozenset(node for node in self.drained_nodes if not topology.nodes[node].is_removed)
 
     def add_credentials(self, credentials: tuple[Credential, ...]) -> "Directives":
         return msgspec.structs.replace(self, credentials=merge_credentials(self.credentials, credentials))

@@ -842,6 +842,7 @@ class PlanningEngine:
         origin_starts = {node: OriginStart(incarnation, epoch) for node, incarnation in self._incarnations.items()}
         self._incarnations = {}
         topology, capacity_change = self._select_topology(links, refusals)
+        drained_nodes = self._directives.select_drained_nodes(topology)  # A retiring node leaves it without an `apply`.
         plan = Plan(
             epoch,
             topology,
@@ -855,8 +856,9 @@ class PlanningEngine:
             self._lost_trunks,
             msgspec.structs.replace(
                 self._directives,
+                drained_nodes=drained_nodes,
                 capacity_change=capacity_change,
-                closed_origins=self._failover.closed_origins,
+                closed_origins=self._failover.closed_origins & drained_nodes,
                 transferred_channels=() if transfer is None else transfer.list_switching_channels(epoch),
                 are_events_early=planner.events.is_early,
             ),

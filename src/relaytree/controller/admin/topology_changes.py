@@ -98,7 +98,7 @@ def prune_directives(directives: Directives, topology: Topology) -> Directives:
     """Drop the drains and events of what `topology` no longer has."""
     return replace(
         directives,
-        drained_nodes=frozenset(node for node in directives.drained_nodes if not topology.nodes[node].is_removed),
+        drained_nodes=directives.select_drained_nodes(topology),
         drained_trunks=directives.drained_trunks & {trunk.sites for trunk in topology.trunks},
         events=tuple(event for event in directives.events if not topology.channels[event.channel].is_removed),
     )
