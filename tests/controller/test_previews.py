@@ -1,6 +1,7 @@
 """What `apply` and `event add` predict."""
 
 import math
+from unittest.mock import AsyncMock, Mock
 
 import numpy as np
 import pytest
@@ -8,9 +9,12 @@ from msgspec.structs import replace
 
 from relaytree.controller.admin import drains
 from relaytree.controller.admin.estimates import Change, Preview, estimate_change
+from relaytree.controller.admin.routes import AdminApi
 from relaytree.controller.report_table import DemandRows
 from relaytree.model.directives import AudienceEvent, Directives
+from relaytree.model.reports import NodeReport
 from relaytree.planning.settings import PlannerSettings
+from relaytree.runtime.http import HttpError
 from relaytree.testbed.builtin_scenarios import load_scenario
 from tests.support.planning import EngineDriver, create_channel, create_topology, create_trunk
 
@@ -70,3 +74,38 @@ def test_only_watching_edge_of_a_site_has_an_alternative(edge: int) -> None:
     driver.engine.set_directives(target.add_to(driver.plan.directives))
     assert driver.settle(0).served_pairs == {(0, edge)}
     assert drains.find_dependent_sites(driver.plan, target) == []
+
+
+@pytest.mark.parametrize(
+    ("bitrate_kbps", "capacity_mbps", "ended_counts"), [(250, 0.9, [0, 1]), (4000, 2, [1, 0])], ids=["lower", "higher"]
+)
+async def test_new_bitrate_applies_only_to_a_channel_without_a_publisher(bitrate_kbps, capacity_mbps, ended_counts):
+    driver = EngineDriver(topology := create_topology([1], [create_trunk(0, 1)]), [(0, 1)])
+    driver.settle()
+    trunks, demand = (
+        (create_trunk(0, 1, capacity_mbps=capacity_mbps),),
+        DemandRows(*np.array([[0], [1], [1]], np.int32)),
+    )
+    change = Change(replace(topology, trunks=trunks, channels=(create_channel(0, bitrate_kbps),)))
+    for channels, expected in zip([set(), {0}], ended_counts, strict=True):
+        preview, _ = await estimate_change(driver.plan, demand, change, PlannerSettings(), {0: channels})
+        assert preview.ended_viewer_count == expected
+
+
+def create_api(plan, reports):
+    """Return the calls of a leader that has saved `plan`, and has only these `reports`."""
+    replica = Mock(saved=Mock(plan=plan), get_reports=lambda: reports)
+    replica.get_demand = AsyncMock(return_value=DemandRows(*np.empty((3, 0), np.int32)))
+    return AdminApi(Mock(), PlannerSettings(), replica, Mock(), Mock(confirm_epoch=AsyncMock()), Mock())
+
+
+async def test_estimate_fails_without_any_report_and_counts_the_missing_ones():
+    driver = EngineDriver(create_topology([3], [create_trunk(0, 1)]), [(0, 1)])
+    driver.engine.register_origin(0, 1)
+    driver.engine.set_lost(frozenset([3]), frozenset())
+    driver.settle()
+    with pytest.raises(HttpError, match="viewers of 2 edges are unknown"):
+        await create_api(driver.plan, {})._get_plan_and_demand()
+    api = create_api(driver.plan, {2: NodeReport(2, 1, driver.plan.epoch)})
+    preview, _ = await api._estimate_change(*await api._get_plan_and_demand(), Change())
+    assert preview.unreported_edge_count == 1

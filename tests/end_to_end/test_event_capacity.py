@@ -91,3 +91,15 @@ async def test_commands_show_unconfirmed_edges_and_the_events_of_a_removed_chann
         removals = [(each["kind"], each["name"]) for each in changes if each["action"] == "remove"]
         assert removals == [("channel", "news"), ("event", "earlier")]
     assert await fetch_unconfirmed_counts() == {"final": 0}
+
+
+async def test_event_of_a_higher_priority_names_the_edge_whose_confirmation_it_takes(deployment: Deployment) -> None:
+    """AD1."""
+    operator, channels = deployment.operator, [f"{CHANNELS[0]},,1", f"{CHANNELS[1]},,0"]
+    await operator.run_command("apply", SmallNetwork(NODES, TRUNKS, channels).write_scenario_files(deployment))
+    await operator.run_command("event", "add", "talk", "--channel", "news", *OPTIONS[2:])
+    result = await operator.fetch_json("event", "add", "final", *OPTIONS, expected_status=1)
+    assert result["refusals"] == {}
+    assert [(each["event"], each["edge"]) for each in result["preview"]["refused_event_edges"]] == [("talk", "far-1")]
+    events = (await operator.fetch_json("event", "list"))["events"]
+    assert {event["name"]: event["unconfirmed_edge_count"] for event in events} == {"talk": 1, "final": 0}

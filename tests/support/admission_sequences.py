@@ -2,6 +2,7 @@
 
 No step lowers a capacity for longer than a stream waits. So a stream may end only for a higher priority that has a
 publisher and gets a new stream, and no pair without a stream or a publisher may keep a live one out.
+Every epoch fits the capacities, and counts each stream that lacks failure spare as unprotected.
 Run `python -m tests.support.admission_sequences --count N` for more seeds than the tests have.
 """
 
@@ -136,6 +137,11 @@ class AdmissionSequence:
                 is_direct = trunk == (2, sites[edge])  # The pair requires no other trunk that may be full.
                 assert not (is_direct and trunk in idle_trunks), f"idle pairs keep {channel, edge} off {trunk}"
 
+    def check_protection(self):
+        pairs = PlanInspector(self.driver.plan, self.served_pairs).find_unprotected_pairs() & self.streams.keys()
+        count = self.driver.results[-1].statistics.unprotected_pair_count
+        assert len(pairs) <= count, f"{pairs} lack failure spare; unprotected_pair_count is {count}"
+
     def set_viewers(self, pair, viewer_count):
         self.driver.set_viewers([pair], viewer_count, is_blocked=viewer_count > 0)
         self.unplanned_pairs.add(pair)
@@ -242,6 +248,7 @@ class AdmissionSequence:
             step()
             self.run_for(3.5)
             self.check_idle_pairs()
+            self.check_protection()
 
 
 def main():

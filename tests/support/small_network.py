@@ -28,6 +28,7 @@ class SmallNetwork:
         sites = dict.fromkeys(node.split(",")[1] for node in nodes)
         node_rows = [f"{node},{deployment.host}:{9000 + index}" for index, node in enumerate(nodes)]
         columns = ["channel", "origin", "bitrate_kbps", "fps", "keyframe_interval_s", "keyframe_ratio", "backup_origin"]
+        columns += ["priority"]
         files = {
             "sites": ["site,local_delay_ms,local_price_per_mbps", *(f"{site},1,0.01" for site in sites)],
             "nodes": ["node,site,role,egress_mbps,address", *node_rows],

@@ -46,3 +46,19 @@ def test_repair_of_an_emergency_channel_displaces_one_shopping_channel(tmp_path,
         if stream.request.channel != ended_channel:
             assert_live_after(stream, JOIN_TIME_S + 2)
     assert {stream.request.channel for stream in streams} == {0, 1, 2, 3}
+
+
+@pytest.mark.parametrize("delay_ms", [85, 150])
+def test_first_request_of_an_emergency_channel_outlasts_the_detour_of_a_shopping_channel(tmp_path, delay_ms) -> None:
+    trunks = [("cloud", "a", 5, 0.1), ("cloud", "b", delay_ms, 0.5), ("b", "a", delay_ms, 0.5)]
+    topology = create_topology({"a": 1, "b": 1}, trunks, bitrate_kbps=1000, capacity_mbps=1.5)
+    trunks = (replace(topology.trunks[0], capacity_mbps=2.9), *topology.trunks[1:])
+    channels = (*topology.channels[:2], replace(topology.channels[2], priority=1, delay_bound_ms=120))
+    rows = [(0, 0, 1, 1), (0, 1, 1, 1), (JOIN_TIME_S, 2, 1, 1)]
+    scenario = Scenario(replace(topology, trunks=trunks, channels=channels), np.array(rows, DEMAND_DTYPE))
+    report, _ = simulate_scenario(scenario, tmp_path, 12)
+    streams = read_streams(tmp_path)
+    assert len(streams) == 3
+    assert not report.violations
+    for stream in streams:
+        assert_live_after(stream, JOIN_TIME_S + 2)

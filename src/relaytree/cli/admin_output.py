@@ -47,6 +47,8 @@ def print_preview(preview: Mapping[str, Any]) -> None:
         event_names = ", ".join(dict.fromkeys(edge["event"] for edge in edges))
         print(f"\nAfter the change, {len(edges)} confirmed edges of these events cannot be served: {event_names}")
         print_records(edges[:MAX_PRINTED_PAIR_COUNT])
+    if edge_count := preview["unreported_edge_count"]:
+        print(f"\nThe preview omits the viewers of {edge_count} edges that have not reported to the leader.")
 
 
 def print_saved_epoch(epoch: int | None) -> None:

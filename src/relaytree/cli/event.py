@@ -26,7 +26,7 @@ def add_event(
     state_directory: LocalStateDirectory = None,
     is_json: JsonFlag = False,
 ) -> None:
-    """Show an event's cost and feasibility, and schedule it. Exits 1 if some of its edges cannot be served."""
+    """Show an event's cost and feasibility, and schedule it. Exits 1 if it leaves an edge of any event unserved."""
     try:
         start_time = datetime.now(UTC) if start == "now" else datetime.fromisoformat(start)
         end_time = start_time + timedelta(seconds=duration_s)
@@ -47,7 +47,7 @@ def add_event(
         print(f"\n{len(result['refusals'])} of {result['event']['edge_count']} edges cannot be served.")
         print_records([{"edge": edge_name, **refusal} for edge_name, refusal in result["refusals"].items()])
         print_saved_epoch(result["epoch"])
-    raise typer.Exit(0 if result["is_feasible"] else 1)
+    raise typer.Exit(0 if result["is_feasible"] and not result["preview"]["refused_event_edges"] else 1)
 
 
 @command.command("list")

@@ -43,6 +43,8 @@ class Directives(msgspec.Struct, frozen=True):
     # Set by the planner: a move of these channels may exceed its link's limit; see planning.moves.transfers.
     transferred_channels: tuple[int, ...] = msgspec.field(default=(), name="cutover_channels")  # The stored name.
     are_events_early: bool = False  # Set by the planner; see planning.event_capacity.
+    # Set by the planner: the (channel, edge) pairs of events that lack a branch since a higher priority has taken it.
+    preempted_event_pairs: frozenset[tuple[int, int]] = frozenset()
     # Set by the planner: the drained origins that `drain` has called safe to stop. They publish nothing.
     closed_origins: frozenset[int] = frozenset()
     credentials: tuple[Credential, ...] = ()  # Empty: the tokens of config.json.

@@ -32,6 +32,11 @@ class ViewerShortage(msgspec.Struct, frozen=True):
     free_kbps: float  # A channel of at most this rate still fits.
     has_refused_request: bool  # In the last few seconds. Otherwise the edge has redirected them all, or has had none.
     reason: str = "capacity"  # Of the refusals.
+    displaceable_kbps: dict[int, float] = {}  # By priority: the rate of the streams that a higher one can displace.
+
+    def can_admit_viewer(self, rate_kbps: float, priority: int) -> bool:
+        displaced_kbps = sum(kbps for other, kbps in self.displaceable_kbps.items() if other < priority)
+        return rate_kbps <= max(self.free_kbps, displaced_kbps + 1)  # The rates are rounded.
 
 
 class NodeReport(msgspec.Struct, omit_defaults=True, tag=True, gc=False):

@@ -39,10 +39,12 @@ from relaytree.planning.lease_times import shift_lease_times
 from relaytree.planning.moves.overlaps import Moves
 from relaytree.planning.origins.failover import OriginFailover, OriginInputs
 from relaytree.planning.origins.tree_moves import set_active_origins
+from relaytree.planning.origins.virtual_origins import Publishers, create_publisher_reports
 from relaytree.planning.planner import Planner
 from relaytree.planning.protection.failure_spare import raise_leaf_spare
 from relaytree.planning.protection.heals import compute_resume_rates_kbps
 from relaytree.planning.result import DelayedPath, DrainProgress, PlanResult, PlanStatistics
+from relaytree.planning.routing.descriptors import select_measured_descriptors
 from relaytree.planning.routing.refusals import create_refusals, find_unserved_pairs
 from relaytree.planning.routing.relief import Relief
 from relaytree.planning.settings import PlannerSettings, Protection
@@ -234,6 +236,15 @@ class PlanningEngine:
         for (source, target), rate_kbps in (excess_kbps or {}).items():
             self._acknowledgements.excess_kbps.setdefault(source, {})[target] = rate_kbps
         self._note_acknowledgement()
+
+    def acknowledge_publishers(self, plan: Plan, publishers: Publishers) -> None:
+        """Record that origins with these `publishers` have adopted `plan`, and have completed its switchovers."""
+        for report in create_publisher_reports(plan, publishers):
+            self._has_origin_report |= self._failover.record_report(report, self.plan)
+
+    def disable_preemption(self) -> None:
+        """Let no request take another one's capacity, until the next `set_topology`."""
+        self._planner.preemption.is_enabled = False
 
     def set_lost(self, nodes: frozenset[int], trunks: frozenset[tuple[int, int]]) -> None:
         """Replace the lost nodes and the lost (source_site, target_site) trunks. The caller decides what is lost."""
@@ -434,6 +445,7 @@ class PlanningEngine:
             return None
         if self.plan.epoch == 0:
             planner.refine_first_plan()
+            self._select_first_origins(now_s, is_shortage_final=True)
         self._is_headroom_stale |= planner.enforce_admission_order()
         ordered_count = self._count_unserved_pairs()
         with planner.precedence.hold_capacity_unless_repairing():
@@ -517,7 +529,10 @@ class PlanningEngine:
         topology = retain_loaded_relays(retain_active_origins(topology, self.plan), self.plan, self._retired_edges)
         self._retiring_origins = list_retiring_nodes(topology, "origin")
         self._retiring_edges, self._retired_edges = list_retiring_nodes(topology, "edge"), set()
-        planner = Planner(topology, self.plan, self._settings, self._strategy)
+        working_nodes = set(range(len(topology.nodes))) - self.plan.lost_nodes
+        published_channels = self._failover.find_published_channels(self.plan, working_nodes)
+        descriptors = select_measured_descriptors(self.plan, topology, published_channels)
+        planner = Planner(topology, self.plan, descriptors, self._settings, self._strategy)
         set_active_origins(planner.network, {key: each.node for key, each in self._failover.assignments.items()})
         planner.demand.viewer_edges.restore_tables(self.plan)
         return planner
@@ -543,6 +558,7 @@ class PlanningEngine:
         yield planner.drains.interruption_end_s, Cause.REQUEST
         yield planner.lost_origins.get_deadline_s(), Cause.RELEASE
         yield planner.precedence.get_deadline_s(), Cause.BLOCKED
+        yield planner.preemption.get_deadline_s(), Cause.RELEASE
         yield planner.disconnected_pairs.get_deadline_s(), Cause.RELEASE
         yield planner.evacuation.get_deadline_s(), evacuation_cause
         transfer = planner.evacuation.transfer
@@ -699,7 +715,14 @@ class PlanningEngine:
         elif self._repair_end_s is not None and now_s >= self._repair_end_s:
             self._repair_end_s = None
 
+    def _select_first_origins(self, now_s: float, is_shortage_final: bool) -> None:
+        if self._failover.select_first_origins(self._get_origin_inputs(), is_shortage_final):
+            self._is_availability_stale = True
+            self._update_availability(now_s)
+
     def _update_origins(self, causes: set[Cause], now_s: float) -> None:
+        if self.plan.epoch == 0:
+            self._select_first_origins(now_s, is_shortage_final=False)
         has_loss_changed = (self._lost_nodes, self._lost_trunks) != (self.plan.lost_nodes, self.plan.lost_trunks)
         if has_loss_changed or self.plan.epoch < self._topology_epoch or causes & {Cause.INTERVAL, Cause.REQUEST}:
             self._failover.allow_retry()
@@ -838,6 +861,8 @@ class PlanningEngine:
         routes, local_trees = encode_routes(state, base, np.flatnonzero(state.channels["is_changed"]).astype(np.int32))
         planner.precedence.record_epoch(planner.lost_origins.find_retained_channels())
         state.channels["is_changed"], state.channels["is_live"] = False, True
+        switching_channels = () if transfer is None else transfer.list_switching_channels(epoch)
+        preempted_event_pairs = planner.preemption.list_event_pairs(old_plan.directives.preempted_event_pairs)
         refusals = self._create_refusals(is_full)
         origin_starts = {node: OriginStart(incarnation, epoch) for node, incarnation in self._incarnations.items()}
         self._incarnations = {}
@@ -859,8 +884,9 @@ class PlanningEngine:
                 drained_nodes=drained_nodes,
                 capacity_change=capacity_change,
                 closed_origins=self._failover.closed_origins & drained_nodes,
-                transferred_channels=() if transfer is None else transfer.list_switching_channels(epoch),
+                transferred_channels=(*switching_channels, *planner.preemption.list_urgent_channels()),
                 are_events_early=planner.events.is_early,
+                preempted_event_pairs=preempted_event_pairs,
             ),
             planner.encode_state(),
             self._failover.assignments,

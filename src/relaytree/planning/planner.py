@@ -9,6 +9,7 @@ from numpy.typing import NDArray
 from relaytree.model.directives import Directives
 from relaytree.model.node_plan import NO_NODE
 from relaytree.model.plan import Plan
+from relaytree.model.sizing import Descriptor
 from relaytree.model.topology import Topology
 from relaytree.planning.availability.disconnected_pairs import DisconnectedPairs, HealDemand
 from relaytree.planning.availability.drained_resources import DrainedResources
@@ -34,7 +35,7 @@ from relaytree.planning.protection.standby import StandbyPlane
 from relaytree.planning.routing.balancing import balance_trunks, requires_balancing
 from relaytree.planning.routing.branches import list_branches
 from relaytree.planning.routing.congestion import CongestionResolver
-from relaytree.planning.routing.descriptors import ChannelDescriptors, select_measured_descriptors
+from relaytree.planning.routing.descriptors import ChannelDescriptors
 from relaytree.planning.routing.join_sources import add_idle_branches, update_join_relays
 from relaytree.planning.routing.lease_trimming import trim_leases
 from relaytree.planning.routing.partition_heals import compute_healed_routes
@@ -75,10 +76,16 @@ _MAX_UNSPLIT_PAIR_COUNT = 50_000  # With more, an epoch may pass between the lay
 
 
 class Planner:
-    def __init__(self, topology: Topology, saved_plan: Plan, settings: PlannerSettings, strategy: Strategy) -> None:
+    def __init__(
+        self,
+        topology: Topology,
+        saved_plan: Plan,
+        descriptors: dict[int, Descriptor],
+        settings: PlannerSettings,
+        strategy: Strategy,
+    ) -> None:
         """Continue from `saved_plan`, whose topology may have fewer sites, nodes and channels than `topology`."""
         self._settings, self._rng = settings, np.random.default_rng(_SHUFFLE_SEED)
-        descriptors = select_measured_descriptors(saved_plan, topology)
         self.network = Network(topology, descriptors, settings.has_data_tls)
         self.leases = Leases(self.network)
         self.demand = Demand(self.network)
@@ -106,7 +113,7 @@ class Planner:
         self.lanes.steered_shares = self.demand.viewer_edges.steered_shares
         self._lane_descriptors = self.descriptors.adopted  # Those that `_iterate_lanes` has seen.
         self.floors = LinkFloors(self.network, self.editor, self.router, self.lanes)
-        self._bypasses = BypassSpare(self.network, self.graph)
+        self._bypasses = BypassSpare(self.network, self.graph, settings.protection == Protection.TRUNK)
         self.unprotected_pair_count = 0
         self._is_sizing_outdated = self._has_events = False
         self._all_channels = np.arange(len(topology.channels), dtype=np.int32)

@@ -128,13 +128,16 @@ async def test_higher_priority_displaces_the_newest_stream_of_a_full_edge(priori
     plan.directory = msgspec.structs.replace(plan.directory, nodes=nodes, channels=channels)
     edge_capacity = capacity.ViewerCapacity(plan, pool, lambda _channel: RateMeter())
     sinks, refusals = [RecordingSink(time.monotonic, {}) for _ in range(3)], []
+    shortages = []
     for sink, channel in zip(sinks, (0, 0, 1), strict=True):
+        shortages.append(edge_capacity.find_shortage())
         viewer = Viewer(sink, 1, None)
         allocation = edge_capacity.create_allocation(viewer, channel, pool.local_worker.load, time.monotonic())
         refusals.append(await edge_capacity.acquire(allocation) or edge_capacity.start_stream(allocation))
     await pool.close()
     assert [sink.refusal is not None for sink in sinks[:2]] == expected_ends
     assert [refusal is None for refusal in refusals] == [True, True, bool(priority)]
+    assert shortages[2].can_admit_viewer(allocation.rate_mbps * 1000, priority) == bool(priority)  # For `explain`.
 
 
 async def test_edge_without_cpu_time_refuses_at_once_and_delays_the_retry() -> None:

@@ -19,9 +19,9 @@ from relaytree.model.directives import AudienceEvent, Directives
 from relaytree.model.plan import Plan, Table, compute_pair_keys, compute_table_keys
 from relaytree.model.plan_delta import select_rows
 from relaytree.model.refusal import Refusal, describe_refusal
-from relaytree.model.reports import NodeReport
 from relaytree.model.topology import Topology
 from relaytree.planning.bill import Bill, compute_bill, compute_plan_bill, list_leases
+from relaytree.planning.origins.virtual_origins import Publishers
 from relaytree.planning.result import PlanResult
 from relaytree.planning.settings import PlannerSettings
 from relaytree.planning.topology_transition import compute_target_topology
@@ -77,6 +77,7 @@ class Preview(msgspec.Struct, frozen=True):
     # The channels that stay at their active origin, because the new one cannot serve all of their viewers.
     blocked_channels: list[str] = []
     refused_event_edges: list[RefusedEventEdge] = []  # Confirmed now, and without capacity or a path after the change.
+    unreported_edge_count: int = 0  # The leader has no report of these working edges, so their viewers are omitted.
 
 
 class _Estimate(NamedTuple):
@@ -87,21 +88,23 @@ class _Estimate(NamedTuple):
 
 
 async def estimate_change(
-    plan: Plan, demand: DemandRows, change: Change, settings: PlannerSettings
+    plan: Plan, demand: DemandRows, change: Change, settings: PlannerSettings, publishers: Publishers | None = None
 ) -> tuple[Preview, Plan]:
     """Return the preview, and the plan that would follow the change."""
     async with start_worker() as first_worker, start_worker() as second_worker:
         baseline, changed = await asyncio.gather(
-            first_worker.call(_estimate_in_worker, plan, demand, Change(), settings),
-            second_worker.call(_estimate_in_worker, plan, demand, change, settings),
+            first_worker.call(_estimate_in_worker, plan, demand, Change(), settings, publishers),
+            second_worker.call(_estimate_in_worker, plan, demand, change, settings, publishers),
         )
     return await asyncio.to_thread(_create_preview, plan, demand, baseline.outcome, changed), changed.plan
 
 
-async def estimate_plan(plan: Plan, demand: DemandRows, added_demand: DemandRows, settings: PlannerSettings) -> Plan:
+async def estimate_plan(
+    plan: Plan, demand: DemandRows, added_demand: DemandRows, settings: PlannerSettings, publishers: Publishers
+) -> Plan:
     """Return the plan that would answer `added_demand` at once, before any full plan."""
     async with start_worker() as worker:
-        return await worker.call(_add_demand_in_worker, plan, demand, added_demand, settings)
+        return await worker.call(_add_demand_in_worker, plan, demand, added_demand, settings, publishers)
 
 
 async def estimate_event_refusals(
@@ -123,14 +126,20 @@ async def estimate_refusals_after_change(
 
 
 class _VirtualCluster:
-    """An engine in virtual time, with nodes that acknowledge every epoch at once."""
+    """An engine in virtual time, with nodes that acknowledge every epoch at once.
 
-    def __init__(self, plan: Plan, demand: DemandRows, settings: PlannerSettings) -> None:
+    An origin that `publishers` omits is assumed to publish the channels that are active at it, and no others.
+    """
+
+    def __init__(
+        self, plan: Plan, demand: DemandRows, settings: PlannerSettings, publishers: Publishers | None = None
+    ) -> None:
         from relaytree.planning.engine import PlanningEngine  # It loads numba, which would delay a replica's start.
 
         os.nice(max(0, _NICENESS - os.nice(0)))
         self.engine, self._now_s = PlanningEngine(plan, settings), time.time()
         self.enforced_refusals, self._enforcement_end_s = plan.refusals[:0], -math.inf
+        self._publishers = {node: set(channels) for node, channels in (publishers or {}).items()}
         self.engine.update_demand(*demand)
         self.run_until_settled(full_plan_count=0)
 
@@ -146,6 +155,7 @@ class _VirtualCluster:
 
     def start_events(self, directives: Directives, events: list[AudienceEvent], demand: DemandRows) -> None:
         self.engine.set_directives(msgspec.structs.replace(directives, events=tuple(events)))
+        self.engine.disable_preemption()  # The viewers below stand for reservations, which preempt nothing.
         for event in events:  # Only a pair with a viewer is refused, or makes other channels move.
             self.engine.update_demand(*create_first_viewers(demand, event.channel, list(event.edges)))
 
@@ -158,25 +168,26 @@ class _VirtualCluster:
             if plan.origin_assignments == assignments or not (channels := _list_moving_channels(plan)):
                 return
             assignments = plan.origin_assignments
-            origins = {each: (plan.get_active_origin(each), plan.topology.channels[each].origin) for each in channels}
-            for node in {node for nodes in origins.values() for node in nodes}:
-                start, own_channels = plan.origin_starts.get(node), [each for each in channels if node in origins[each]]
-                report = NodeReport(node, start.incarnation if start else 0, plan.epoch)
-                indexes = range(len(plan.topology.channels))
-                active_channels = {each for each in indexes if plan.get_active_origin(each) == node}
-                report.published_channels = sorted(active_channels.union(own_channels))
-                report.final_sequences = dict.fromkeys(own_channels, 1)
-                self.engine.handle_report(report)
+            for channel in channels:
+                for node in (plan.get_active_origin(channel), plan.topology.channels[channel].origin):
+                    if node not in self._publishers:
+                        indexes = range(len(plan.topology.channels))
+                        self._publishers[node] = {each for each in indexes if plan.get_active_origin(each) == node}
+                    self._publishers[node].add(channel)
+
+    def _acknowledge_plan(self) -> None:
+        self.engine.acknowledge_epoch(self.engine.plan.epoch)
+        self.engine.acknowledge_publishers(self.engine.plan, self._publishers)
 
     def run_until_settled(self, full_plan_count: int) -> Outcome:
         engine, end_time_s, last_result = self.engine, self._now_s + _JOIN_DURATION_S, None
-        engine.acknowledge_epoch(engine.plan.epoch)
+        self._acknowledge_plan()
         engine.request_epoch()
         while last_result is None or full_plan_count > 0 or engine.get_deadline_s() <= end_time_s:
             self._now_s = max(self._now_s, engine.get_deadline_s())
             if (result := engine.compute_plan(self._now_s)) is None:
                 continue
-            engine.acknowledge_epoch(result.plan.epoch)
+            self._acknowledge_plan()
             last_result = result
             if result.statistics.is_full and full_plan_count > 0:
                 full_plan_count, end_time_s = full_plan_count - 1, self._now_s + _RELEASE_DURATION_S
@@ -224,9 +235,14 @@ def _list_moving_channels(plan: Plan) -> list[int]:
 
 
 def _add_demand_in_worker(
-    _state: WorkerState, plan: Plan, demand: DemandRows, added_demand: DemandRows, settings: PlannerSettings
+    _state: WorkerState,
+    plan: Plan,
+    demand: DemandRows,
+    added_demand: DemandRows,
+    settings: PlannerSettings,
+    publishers: Publishers,
 ) -> Plan:
-    cluster = _VirtualCluster(plan, demand, settings)
+    cluster = _VirtualCluster(plan, demand, settings, publishers)
     cluster.engine.update_demand(*added_demand)
     cluster.run_until_settled(full_plan_count=0)
     return cluster.engine.plan
@@ -269,9 +285,14 @@ def create_first_viewers(demand: DemandRows, channel: int, edges: list[int]) -> 
 
 
 def _estimate_in_worker(
-    _state: WorkerState, plan: Plan, demand: DemandRows, change: Change, settings: PlannerSettings
+    _state: WorkerState,
+    plan: Plan,
+    demand: DemandRows,
+    change: Change,
+    settings: PlannerSettings,
+    publishers: Publishers | None,
 ) -> _Estimate:
-    cluster, old_topology = _VirtualCluster(plan, demand, settings), compute_target_topology(plan)
+    cluster, old_topology = _VirtualCluster(plan, demand, settings, publishers), compute_target_topology(plan)
     old_refusals = cluster.engine.plan.refusals  # `plan` omits those of new viewers, and all new ones during a relief.
     cluster.apply_change(change)
     outcome = cluster.settle_leases(cluster.run_until_settled(_FULL_PLAN_COUNT))
@@ -281,14 +302,16 @@ def _estimate_in_worker(
         bill = compute_bill(old_topology, settled_plan.links)
         unchanged_outcomes.append(msgspec.structs.replace(outcome, bill=bill))
     if change != Change():
-        reverted = _VirtualCluster(settled_plan, demand, dataclasses.replace(settings, max_moved_fraction=0))
+        reverted = _VirtualCluster(
+            settled_plan, demand, dataclasses.replace(settings, max_moved_fraction=0), publishers
+        )
         topology = change.topology and merge_topology(settled_plan.topology, old_topology)
         reverted.apply_change(Change(topology, plan.directives))
         unchanged_outcomes.append(reverted.run_until_settled(full_plan_count=1))
     refusals = cluster.enforced_refusals
     if added_nodes := _list_added_nodes(plan.topology, settled_plan.topology):
         # They can start only after the change, which issues their certificates.
-        incomplete = _VirtualCluster(plan, demand, settings)
+        incomplete = _VirtualCluster(plan, demand, settings, publishers)
         incomplete.engine.set_lost(plan.lost_nodes | added_nodes, plan.lost_trunks)
         incomplete.apply_change(change)
         incomplete.run_until_settled(full_plan_count=0)

@@ -1,6 +1,7 @@
 """Audience events as operators write and read them."""
 
 import math
+from collections.abc import Mapping, Set
 from datetime import UTC, datetime
 from typing import Annotated
 
@@ -133,6 +134,10 @@ def add_event(directives: Directives, event: AudienceEvent, now_s: float) -> Dir
     return msgspec.structs.replace(directives, events=(*events, event))
 
 
+def replace_events(directives: Directives, replacements: Mapping[AudienceEvent, AudienceEvent]) -> Directives:
+    return replace(directives, events=tuple(replacements.get(event, event) for event in directives.events))
+
+
 def remove_event(directives: Directives, name: str) -> Directives:
     events = tuple(event for event in directives.events if event.name != name)
     if len(events) == len(directives.events):
@@ -140,7 +145,11 @@ def remove_event(directives: Directives, name: str) -> Directives:
     return msgspec.structs.replace(directives, events=events)
 
 
-def summarize_event(topology: Topology, event: AudienceEvent) -> EventSummary:
+def summarize_event(
+    topology: Topology, event: AudienceEvent, preempted_pairs: Set[tuple[int, int]] = frozenset()
+) -> EventSummary:
+    """`preempted_pairs` is `Directives.preempted_event_pairs`."""
+    confirmed_count = sum((event.channel, edge) not in preempted_pairs for edge in event.list_confirmed_edges())
     return EventSummary(
         name=event.name,
         channel=topology.channels[event.channel].name,
@@ -148,5 +157,5 @@ def summarize_event(topology: Topology, event: AudienceEvent) -> EventSummary:
         edge_count=len(event.edges),
         start_time=datetime.fromtimestamp(event.start_time_s, UTC),
         end_time=datetime.fromtimestamp(event.end_time_s, UTC),
-        unconfirmed_edge_count=len(event.unconfirmed_edges),
+        unconfirmed_edge_count=len(event.edges) - confirmed_count,
     )

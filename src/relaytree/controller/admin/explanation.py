@@ -54,6 +54,7 @@ def explain_pair(
     topology, refusal, edge_report = plan.topology, None, reports.get(edge)
     has_publisher = channel in find_published_channels(plan, reports)
     shortage = None if edge_report is None else edge_report.viewer_shortage
+    rate_kbps, priority = plan.get_descriptor(channel).mean_kbps, topology.channels[channel].priority
     rows, is_refused = select_rows(plan.refusals, compute_pair_keys(np.array([edge]), np.array([channel])))
     if is_refused[0]:
         _, _, resource, resource_index, required, available = rows[0].tolist()
@@ -61,7 +62,7 @@ def explain_pair(
         refusal = PairRefusal(description.reason, description.message, required, available)
     elif lost_nodes := plan.lost_nodes & {edge, plan.get_active_origin(channel)}:
         refusal = PairRefusal("unreachable", f"{topology.nodes[min(lost_nodes)].name} is lost", 0.0, 0.0)
-    elif not viewer_count and shortage and (rate_kbps := plan.get_descriptor(channel).mean_kbps) > shortage.free_kbps:
+    elif not viewer_count and shortage and not shortage.can_admit_viewer(rate_kbps, priority):
         refusal = PairRefusal(shortage.reason, shortage.message, rate_kbps / 1000, shortage.free_kbps / 1000)
     path = [] if refusal else _trace_path(plan, channel, edge, is_backup=False)
     return Explanation(

@@ -10,11 +10,28 @@ from relaytree.controller.report_table import DemandRows
 from relaytree.model.plan import Plan, check_members, compute_pair_keys, compute_table_keys
 from relaytree.model.reports import NodeReport
 from relaytree.model.topology import Topology
+from relaytree.planning.origins.virtual_origins import Publishers
 
 
 async def get_live_demand(replica: PlannerReplica, topology: Topology) -> DemandRows:
     """Nodes may report in an earlier or a later epoch than that of `topology`, such as just after an `apply`."""
     return await asyncio.to_thread(select_present_pairs, await replica.get_demand(), topology)
+
+
+def list_publishers(plan: Plan, reports: Mapping[int, NodeReport]) -> Publishers:
+    """Return the publishers that the working origins have reported. A stalled one is expected to resume."""
+    nodes, channel_count = plan.topology.nodes, len(plan.topology.channels)
+    return {
+        node: {each for each in (*report.published_channels, *report.stalled_channels) if each < channel_count}
+        for node, report in reports.items()
+        if node < len(nodes) and nodes[node].role == "origin" and node not in plan.lost_nodes
+    }
+
+
+def count_unreported_edges(plan: Plan, reports: Mapping[int, NodeReport]) -> int:
+    """Return the number of edges whose viewers are unknown: those that have neither reported nor are lost."""
+    edges = {index for index, node in enumerate(plan.topology.nodes) if node.role == "edge" and not node.is_removed}
+    return len(edges - reports.keys() - plan.lost_nodes)
 
 
 def select_present_pairs(demand: DemandRows, topology: Topology) -> DemandRows:
@@ -30,4 +47,9 @@ def remove_unplanned_requests(demand: DemandRows, plan: Plan, reports: Mapping[i
     edges, channels = np.array(rows, np.intp).reshape(-1, 2).T
     keys = np.setdiff1d(compute_pair_keys(edges, channels), compute_table_keys(plan.refusals))
     is_kept = ~check_members(compute_pair_keys(demand.edges, demand.channels), keys)
+    return DemandRows(*(column[is_kept] for column in demand))
+
+
+def remove_refused_requests(demand: DemandRows, plan: Plan) -> DemandRows:
+    is_kept = ~check_members(compute_pair_keys(demand.edges, demand.channels), compute_table_keys(plan.refusals))
     return DemandRows(*(column[is_kept] for column in demand))

@@ -25,12 +25,18 @@ from relaytree.controller.admin.estimates import (
     estimate_event_refusals,
     estimate_plan,
 )
-from relaytree.controller.admin.event_confirmations import estimate_confirmations
+from relaytree.controller.admin.event_confirmations import estimate_confirmations, estimate_displacements
 from relaytree.controller.admin.explanation import explain_pair
 from relaytree.controller.admin.export import create_scenario_archive, parse_day_count
 from relaytree.controller.admin.health import HealthMonitor
 from relaytree.controller.admin.input_table import list_inputs
-from relaytree.controller.admin.live_demand import get_live_demand, remove_unplanned_requests
+from relaytree.controller.admin.live_demand import (
+    count_unreported_edges,
+    get_live_demand,
+    list_publishers,
+    remove_refused_requests,
+    remove_unplanned_requests,
+)
 from relaytree.controller.admin.timeline.query import read_timeline
 from relaytree.controller.planner.credential_file import CredentialFile
 from relaytree.controller.planner.replica import PlannerReplica
@@ -103,7 +109,11 @@ class AdminApi:
         return self._replica.saved.plan
 
     async def _get_plan_and_demand(self) -> tuple[Plan, DemandRows]:
+        """A cluster that has run has an unknown demand, not an empty one, until its nodes report."""
         plan = await self._get_confirmed_plan()
+        if plan.origin_starts and not self._replica.get_reports() and (count := count_unreported_edges(plan, {})):
+            message = f"the viewers of {count} edges are unknown, because no node has reported to the leader yet"
+            raise HttpError(503, "unavailable", f"{message}; check the frontends, and try again")
         return plan, await get_live_demand(self._replica, plan.topology)
 
     async def _save_change(
@@ -133,12 +143,16 @@ class AdminApi:
             raise
 
     async def _estimate_change(self, plan: Plan, demand: DemandRows, change: Change) -> tuple[Preview, Plan]:
-        demand = remove_unplanned_requests(demand, plan, self._replica.get_reports())
+        reports = self._replica.get_reports()
+        demand, publishers = remove_unplanned_requests(demand, plan, reports), list_publishers(plan, reports)
         async with self._estimate_lock:
-            return await estimate_change(plan, demand, change, self._settings)
+            preview, estimated_plan = await estimate_change(plan, demand, change, self._settings, publishers)
+        unreported_count = count_unreported_edges(self._replica.saved.plan or plan, reports)
+        return msgspec.structs.replace(preview, unreported_edge_count=unreported_count), estimated_plan
 
     async def _get_cluster_status(self, _request: web.Request) -> web.Response:
-        plan, demand = await self._get_plan_and_demand()
+        plan = await self._get_confirmed_plan()
+        demand = await get_live_demand(self._replica, plan.topology)
         log_status, health = self._service.get_status(), self._health_monitor.evaluate_health()
         return create_json_response(
             create_cluster_status(plan, self._replica, log_status, len(demand.channels), health)
@@ -162,9 +176,9 @@ class AdminApi:
         explanation = explain_pair(plan, channel, edge, viewer_count, plan.epoch, reports)
         # The route of a pair without viewers says nothing about the capacity that a viewer would find on it.
         if explanation.refusal is None and not (explanation.path and viewer_count):
-            added_demand = create_first_viewers(demand, channel, [edge])
+            added_demand, publishers = create_first_viewers(demand, channel, [edge]), list_publishers(plan, reports)
             async with self._estimate_lock:
-                estimated_plan = await estimate_plan(plan, demand, added_demand, self._settings)
+                estimated_plan = await estimate_plan(plan, demand, added_demand, self._settings, publishers)
             explanation = explain_pair(estimated_plan, channel, edge, viewer_count, plan.epoch, reports)
         return create_json_response(explanation)
 
@@ -248,8 +262,7 @@ class AdminApi:
                 raise HttpError(503, "unavailable", message)
             directives = topology_changes.prune_directives(drains.extend_drains(plan.directives, topology), topology)
             directives = events.add_new_edges(directives, current, topology)
-            new_events = tuple(estimated_events.get(event, event) for event in directives.events)
-            return topology, msgspec.structs.replace(directives, events=new_events)
+            return topology, events.replace_events(directives, estimated_events)
 
         if differences:
             async with self._event_lock:
@@ -283,8 +296,9 @@ class AdminApi:
     async def _list_events(self, _request: web.Request) -> web.Response:
         plan = await self._get_confirmed_plan()
         pending_events = [event for event in plan.directives.events if event.end_time_s > time.time()]
+        preempted_pairs = plan.directives.preempted_event_pairs
         return create_json_response(
-            {"events": [events.summarize_event(plan.topology, item) for item in pending_events]}
+            {"events": [events.summarize_event(plan.topology, item, preempted_pairs) for item in pending_events]}
         )
 
     async def _put_event(self, request: web.Request) -> web.Response:
@@ -295,7 +309,14 @@ class AdminApi:
             event = await asyncio.to_thread(
                 events.create_event, topology, request.match_info["name"], body, time.time()
             )
-            preview, refusals, estimated_event = await self._estimate_event(base, demand, event)
+            # Lost nodes and trunks will have returned.
+            healed_plan = dataclasses.replace(base, lost_nodes=frozenset(), lost_trunks=frozenset())
+            replacements, refused_edges = await estimate_displacements(healed_plan, demand, event, self._settings)
+            if refused_edges:  # In the estimate, refused requests would take their capacity before `event` starts.
+                demand = remove_refused_requests(demand, base)
+            directives = events.replace_events(base.directives, replacements)
+            preview, refusals, estimated_event = await self._estimate_event(healed_plan, directives, demand, event)
+            preview = msgspec.structs.replace(preview, refused_event_edges=refused_edges)
 
             def create_change(plan: Plan) -> tuple[Topology, Directives]:
                 if not set(plan.directives.events) <= set(base.directives.events):
@@ -305,7 +326,8 @@ class AdminApi:
                 names.find_channel(latest_topology, body.channel)
                 estimated = Directives(events=(estimated_event,))
                 (served_event,) = events.add_new_edges(estimated, topology, latest_topology).events
-                return plan.topology, events.add_event(plan.directives, served_event, time.time())
+                directives = events.replace_events(plan.directives, replacements)
+                return plan.topology, events.add_event(directives, served_event, time.time())
 
             if not is_dry_run:
                 epoch = await self._save_change(request, create_change, audience=body)
@@ -321,11 +343,10 @@ class AdminApi:
         return create_json_response(result)
 
     async def _estimate_event(
-        self, plan: Plan, demand: DemandRows, event: AudienceEvent
+        self, plan: Plan, directives: Directives, demand: DemandRows, event: AudienceEvent
     ) -> tuple[Preview, dict[int, Refusal], AudienceEvent]:
         """Return the preview of `event`, its refusals by edge beside every other event, and the event to save."""
-        plan = dataclasses.replace(plan, lost_nodes=frozenset(), lost_trunks=frozenset())  # They will have returned.
-        directives, running_event, now_s = plan.directives, events.create_running_event(event), time.time()
+        running_event, now_s = events.create_running_event(event), time.time()
         all_events = [*events.list_other_events(directives, event, now_s), running_event]
         (preview, _), rows = await asyncio.gather(
             self._estimate_change(plan, demand, Change(None, events.add_event(directives, running_event, now_s))),

@@ -94,6 +94,7 @@ class ViewerCapacity:
         self._waiting_requests: dict[WorkerLoad, list[_WaitingRequest]] = {}  # Heaps.
         self._refused_channel, self._refusal_time_s = 0, -math.inf  # Of the latest `record_refusal` that counted.
         self._connection_refusal_count, self._connection_refusal_time_s = 0, -math.inf
+        self._count_priorities()
         pool.handle_reports = self._shed_overload
         plan.directory_callbacks.append(self._count_priorities)
         plan.descriptor_callbacks.append(self._update_costs)
@@ -146,12 +147,24 @@ class ViewerCapacity:
         free_mbps = min(declared_mbps, self._compute_network_limit_mbps()) - self.admitted_mbps
         if refusal is None and free_mbps > _MAX_REPORTED_FREE_MBPS:
             return None
+        displaceable_kbps = self._sum_displaceable_rates()
         if refusal is None:  # A channel above the mean rate of the present viewers may still not fit.
             message = f"viewer_egress_mbps or viewer network of {self._plan.name}: {free_mbps:.1f} Mbit/s available"
-            return ViewerShortage(message, round(1000 * free_mbps, 0), False)
+            return ViewerShortage(message, round(1000 * free_mbps, 0), False, displaceable_kbps=displaceable_kbps)
         if self._find_full_cpu_reason(*self._sum_loads()) or self._find_shared_refusal(0.0):
             free_mbps = 0.0
-        return ViewerShortage(refusal.message, round(1000 * free_mbps, 0), recent_refusal is not None)
+        free_kbps, has_refused = round(1000 * free_mbps, 0), recent_refusal is not None
+        return ViewerShortage(refusal.message, free_kbps, has_refused, displaceable_kbps=displaceable_kbps)
+
+    def _sum_displaceable_rates(self) -> dict[int, float]:
+        """Return `ViewerShortage.displaceable_kbps`. Ending streams does not end a shortage of memory."""
+        rates_kbps: dict[int, float] = {}
+        if self._available_memory_bytes is None or self._available_memory_bytes >= MIN_AVAILABLE_MEMORY_BYTES:
+            for channel, allocations in self._channel_allocations.items():
+                if (priority := self._get_priority(channel)) < self._max_priority:
+                    rate_mbps = sum(each.rate_mbps for each in allocations if each.is_streaming)
+                    rates_kbps[priority] = rates_kbps.get(priority, 0.0) + 1000 * rate_mbps
+        return {priority: round(rate_kbps, 0) for priority, rate_kbps in rates_kbps.items()}
 
     def _find_channel_refusal(self, channel: int) -> Refusal | None:
         _, rate_mbps = self._compute_costs(channel)
@@ -227,6 +240,7 @@ class ViewerCapacity:
 
     def _count_priorities(self) -> None:
         self._priority_counts = Counter(map(self._get_priority, self._channel_allocations))
+        self._max_priority = max((channel.priority for channel in self._plan.directory.channels), default=0)
 
     def _select_displaced(self, allocation: Allocation) -> list[Allocation]:
         """Return the first streams of lower priorities that cost as much as `allocation`, or none if all cost less."""

@@ -303,6 +303,7 @@ def _grant_requests(network: Network, leases: Leases, epoch: int, inputs: RateIn
     """Return each link's row of requests, within the capacities and the leases."""
     state, requests = network.state, np.empty((len(all_rows), COLUMN_COUNT), np.int32)
     capacities_kbps = np.append(state.nodes["egress_kbps"], state.hops["capacity_kbps"])
+    capacities_kbps[-1] = 0  # The hop of a missing trunk: its links only wait for their release.
 
     def request_block(rows: Positions) -> Floats:
         request_rates(inputs, rows, requests, sums_kbps := np.zeros(len(capacities_kbps)))

@@ -104,6 +104,10 @@ def _select_trial_channels(planner: Planner, channels: NDArray[np.intp]) -> set[
     return set(channels[np.cumsum(branch_counts) <= _MAX_TRIAL_BRANCH_COUNT].tolist())
 
 
+def _is_extended(channel: int, was_served: NDArray[np.bool_], is_served: NDArray[np.bool_]) -> bool:
+    return is_lossless(channel, was_served, is_served) and bool(is_served.sum() > was_served.sum())
+
+
 def _check_refused(plan: Plan, channels: NDArray[np.intp], edges: NDArray[np.intp]) -> NDArray[np.bool_]:
     return np.isin(compute_pair_keys(edges, channels), compute_table_keys(plan.refusals))
 
@@ -281,8 +285,16 @@ class OriginFailover:
         return channels != old_channels or is_stop_changed or is_switching or report.is_epoch_lost
 
     def _is_publishing(self, plan: Plan, origin: int) -> bool:
-        indexes = (*self._published_channels.get(origin, ()), *self._stalled_channels.get(origin, ()))
-        return any(index < len(plan.topology.channels) and plan.get_active_origin(index) == origin for index in indexes)
+        return bool(self.find_published_channels(plan, [origin]))
+
+    def find_published_channels(self, plan: Plan, origins: Iterable[int]) -> set[int]:
+        """Return the channels whose active origin is one of `origins`, and has reported a connected publisher."""
+        return {
+            index
+            for origin in self._reports.keys() & origins
+            for index in self._published_channels[origin] | self._stalled_channels[origin]
+            if index < len(plan.topology.channels) and plan.get_active_origin(index) == origin
+        }
 
     def keep_active_origins(self, old_topology: Topology, topology: Topology) -> None:
         """Let a channel whose `origin` differs in `topology` stay at the old one, until its switchover."""
@@ -357,6 +369,16 @@ class OriginFailover:
             for origin, successors in self._find_likely_failovers(inputs).items()
         }
         return has_moved
+
+    def select_first_origins(self, inputs: OriginInputs, is_shortage_final: bool) -> bool:
+        """Move the channels of a first plan whose successors serve more edges, and return whether there is one.
+
+        No epoch has carried them, so they require no switchover.
+        """
+        successors = self._find_limited_channels(inputs, is_shortage_final)
+        moved = try_moves(inputs.planner, successors, _is_extended, is_kept=True)
+        self._store_changes({index: OriginAssignment(successors[index], inputs.plan.epoch + 1) for index in moved})
+        return bool(moved)
 
     def _find_likely_failovers(self, inputs: OriginInputs) -> dict[int, dict[int, int]]:
         """Return by unresponsive origin the successors of its served channels, if the network has long trunks."""
@@ -504,7 +526,7 @@ class OriginFailover:
         is_reachable = fastest_ms <= records["delay_bound_ms"][channels]
         return successors, channels[is_reachable], edges[is_reachable]
 
-    def _find_limited_channels(self, inputs: OriginInputs) -> dict[int, int]:
+    def _find_limited_channels(self, inputs: OriginInputs, is_shortage_final: bool = False) -> dict[int, int]:
         """Return the successor of each channel with a viewer that the active origin has no path or no capacity for.
 
         While a channel has streams, a shortage counts only after its refusal, which follows the moves of other
@@ -516,6 +538,7 @@ class OriginFailover:
         state, definitions = planner.network.state, planner.network.topology.channels
         has_path = planner.graph.check_feasible(channels, state.nodes["site"][edges])
         is_short = _check_refused(inputs.plan, channels, edges) | (state.channels["served_count"][channels] == 0)
+        is_short |= is_shortage_final
         indexes = set(channels[~has_path].tolist())
         indexes.update(
             index
@@ -627,12 +650,9 @@ class OriginFailover:
         return moved
 
     def _update_limited_channels(self, inputs: OriginInputs) -> None:
-        def is_extended(channel: int, was_served: NDArray[np.bool_], is_served: NDArray[np.bool_]) -> bool:
-            return is_lossless(channel, was_served, is_served) and bool(is_served.sum() > was_served.sum())
-
         untried = self._select_untried(inputs, successors := self._find_limited_channels(inputs))
         self._limited_channels = self._limited_channels & (successors.keys() - untried)
-        self._limited_channels |= try_moves(inputs.planner, untried, is_extended, is_kept=False)
+        self._limited_channels |= try_moves(inputs.planner, untried, _is_extended, is_kept=False)
         counts = inputs.planner.network.state.channels["unserved_count"]
         self._tried_counts = {index: int(counts[index]) for index in successors}
 

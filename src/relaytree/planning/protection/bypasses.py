@@ -1,6 +1,7 @@
 """Spare on *bypasses*: paths around the failures that neither the backup parents nor an epoch can repair in time.
 
-These are the cuts of trunks on long cycles, and the failures of edges that also interrupt a backup path.
+These are the cuts of trunks on long cycles, and the failures that also interrupt a backup path: those of edges, and
+with `has_trunk_cuts` those of all trunks.
 Each site whose standby path avoids the failure keeps it, and the others attach by the fastest path. No route names a
 bypass: a node whose parents fail asks the sources of its other links with failure spare.
 See journal/bugs/R2-cut-with-long-trunks.md.
@@ -52,8 +53,8 @@ _LINK_DTYPE = create_dtype(**dict.fromkeys(LOAD_FIELDS, "f8"), max_rate_kbps="f8
 
 
 class BypassSpare:
-    def __init__(self, network: Network, graph: SiteGraph) -> None:
-        self._network, self._graph = network, graph
+    def __init__(self, network: Network, graph: SiteGraph, has_trunk_cuts: bool) -> None:
+        self._network, self._graph, self._has_trunk_cuts = network, graph, has_trunk_cuts
         self._weights_ms = np.empty(0)  # By trunk: those from which `_has_long_cycle` was computed.
         self._has_long_cycle = np.zeros(len(network.trunks), np.bool_)
         self._spare_links: list[tuple[Records, Floats]] = []  # By step: rows of the link table, and their spare.
@@ -72,6 +73,8 @@ class BypassSpare:
             failures - len(network.state.nodes),
             counts[rows + branches["size"][rows]] > counts[rows + 1],
         )
+        if self._has_trunk_cuts:  # A bypass shares its links with the other repairs of its cut, so all are sized.
+            is_slow[cuts[(cuts >= 0) & (has_unprotected | lacks_backup[rows])]] = True
         is_selected = np.where(cuts < 0, has_unprotected, np.append(is_slow, False).take(cuts, mode="clip"))
         order = np.flatnonzero(is_selected)
         order = order[np.lexsort((channels["origin"][branches["channel"][rows[order]]], failures[order]))]
@@ -84,7 +87,7 @@ class BypassSpare:
             state, arcs = network.state, graph.create_graph(np.where(graph.is_avoided, np.inf, graph.prices))
             sites, nodes = np.zeros(arcs.site_count, _SITE_DTYPE), np.zeros(len(state.nodes), _NODE_DTYPE)
             links, touched_links = np.zeros(len(state.links), _LINK_DTYPE), np.empty(len(state.links), np.int32)
-            tables = failures[positions], rows[positions], branches, lacks_backup
+            tables = failures[positions], rows[positions], branches, lacks_backup, self._has_trunk_cuts
             _size_bypasses(state, arcs, *tables, sites, nodes, links, touched_links)
             indexes = np.flatnonzero(links["spare_kbps"])
             self._spare_links.append((state.links[indexes], links["spare_kbps"][indexes]))
@@ -236,6 +239,7 @@ def _size_bypasses(
     top_branches: Indexes,
     branches: Records,
     lacks_backup: NDArray[np.bool_],
+    has_trunk_cuts: bool,
     sites: Records,
     nodes: Records,
     links: Records,
@@ -258,7 +262,7 @@ def _size_bypasses(
                 continue
             site = to_int(state.nodes[node].site)
             if sites[site].arrival_ms > channel.delay_bound_ms or state.main_standbys[site] == failure:
-                branches[index].is_unprotected |= not is_cut
+                branches[index].is_unprotected |= lacks_backup[index] and (has_trunk_cuts or not is_cut)
                 continue
             # The request first climbs the backup path, and each standby on that can find its own bypass.
             for _ in range(len(sites)):

@@ -65,7 +65,7 @@ def order_routes(state: State, channel_index: int, mask: int) -> int:
             node = work[position].path
             work[count].order, parent, item = node, parents[node], work[node]
             count += 1
-            item.is_needed, item.scale = False, math.inf
+            item.is_needed, item.scale, item.max_scale = False, math.inf, 0.0
             if parent == NO_NODE or nodes[node].rank == UNUSABLE:
                 continue
             item.hop = state.hop_indexes[nodes[parent].site, nodes[node].site]
@@ -80,7 +80,7 @@ def order_routes(state: State, channel_index: int, mask: int) -> int:
 
 @kernel
 def _divide_slack(state: State, channel_index: int, mask: int, count: int) -> None:
-    """Set each node's `scale`: the queue delay that every requested edge below it can afford."""
+    """Set each node's `scale` and `max_scale`: the queue delays that all, or any, requested edges below can afford."""
     work, bound_ms = state.node_work, state.channels[channel_index].delay_bound_ms
     state.channels[channel_index].has_late_edge = False
     for position in range(count - 1, -1, -1):
@@ -88,11 +88,13 @@ def _divide_slack(state: State, channel_index: int, mask: int, count: int) -> No
         item = work[node]
         state.channels[channel_index].has_late_edge |= bound_ms < item.delay_ms < math.inf
         if state.flags[channel_index, node] & mask and item.delay_ms <= bound_ms:
-            item.scale = min(item.scale, allow_queue_delay(bound_ms - item.delay_ms))
+            queue_ms = allow_queue_delay(bound_ms - item.delay_ms)
+            item.scale, item.max_scale = min(item.scale, queue_ms), max(item.max_scale, queue_ms)
         if item.scale < math.inf:
             prefetch(state.link_indexes[state.parents[channel_index, node]], node)
             parent_item = work[state.parents[channel_index, node]]
             parent_item.scale = min(parent_item.scale, item.scale)
+            parent_item.max_scale = max(parent_item.max_scale, item.max_scale)
 
 
 @inline_kernel
@@ -105,6 +107,23 @@ def _resize_link(link: Record, sender: Record, hop: Record, channel: Record, cou
     link.queue_delay_ms = queue_ms
     set_requirement(link, sender, hop, required_kbps)
     return True
+
+
+@kernel
+def _add_with_longer_queue(link: Record, sender: Record, hop: Record, channel: Record, item: Record) -> bool:
+    """Size `link` for `channel` with a queue delay that fits the capacities, and return whether there is one.
+
+    If that of the farthest edge below `item` is too short, those of nearer edges follow. The delay bound then decides
+    which edges are served.
+    """
+    scale, allowance_ms = item.scale, to_float(link.allowance_ms) if link.branch_count > 0 else math.inf
+    while True:
+        queue_ms = max(min(to_float(link.queue_delay_ms), 2 * scale), SHORTAGE_QUEUE_FACTOR * min(allowance_ms, scale))
+        if _resize_link(link, sender, hop, channel, 1.0, queue_ms):
+            return True
+        if scale >= item.max_scale:
+            return False
+        scale = min(SHORTAGE_QUEUE_FACTOR * scale + 1, item.max_scale)
 
 
 @kernel
@@ -141,10 +160,9 @@ def admit_channel(state: State, channel_index: int, mask: int, options: Record) 
         if options.is_restoring and state.ledger[state.link_indexes[parent, node]].reserved_kbps > 0:
             queue_ms = min(old_queue_ms, 2 * item.scale)
         if is_new:
-            longest_queue_ms = max(min(old_queue_ms, 2 * item.scale), SHORTAGE_QUEUE_FACTOR * allowance_ms)
             if not (
                 _resize_link(link, sender, hop, channel, 1.0, queue_ms)
-                or _resize_link(link, sender, hop, channel, 1.0, longest_queue_ms)
+                or _add_with_longer_queue(link, sender, hop, channel, item)
             ):
                 continue
             flags[node] |= ACTIVE

@@ -37,14 +37,17 @@ _GROWTH_QUEUE_FACTORS = (1.6, 2.0)
 _MAX_DRIFT_FACTOR = 1.1  # A smaller rise of a stream's peak rate is the noise of its meter.
 
 
-def select_measured_descriptors(plan: Plan, topology: Topology) -> dict[int, Descriptor]:
-    """Return the descriptors of `plan` without those that only repeat a declaration that `topology` replaces."""
+def select_measured_descriptors(plan: Plan, topology: Topology, published_channels: Set[int]) -> dict[int, Descriptor]:
+    """Return the descriptors of `plan` without those that only repeat a declaration that `topology` replaces.
+
+    A declaration applies from a channel's next stream on, so `published_channels` keep their descriptors.
+    """
     old_channels, channels = plan.topology.channels, topology.channels
     return {
         index: descriptor
         for index, descriptor in plan.descriptors.items()
         if channels[index] == old_channels[index] or descriptor != compute_declared_descriptor(old_channels[index])
-    }
+    } | {index: plan.get_descriptor(index) for index in published_channels if channels[index] != old_channels[index]}
 
 
 class ChannelDescriptors:

@@ -3,6 +3,7 @@
 An attempt removes the least valuable branches of each full resource, serves the waiting channels, and admits the
 removed pairs again by value. What then fits neither its old route nor another is *preempted*: its refusal also ends
 running streams. No overlap is kept. The raises of the reservations wait until the nodes have released the capacity.
+So a victim with another route moves there as in a transfer, without first waiting for the new path to prove itself.
 """
 
 import math
@@ -11,6 +12,7 @@ from typing import Any, NamedTuple
 import numpy as np
 from numpy.typing import NDArray
 
+from relaytree.model.node_plan import NO_NODE
 from relaytree.model.plan import Table, check_members, compute_pair_keys, compute_table_keys
 from relaytree.model.refusal import Resource
 from relaytree.planning.demand.demand import Demand
@@ -29,11 +31,12 @@ from relaytree.planning.routing.trials import (
 from relaytree.planning.routing.victims import Victims, select_victims
 from relaytree.planning.tables.links import remove_overlaps
 from relaytree.planning.tables.network import Network
-from relaytree.planning.tables.state import ACTIVE, REQUESTED, WAITING, WATCHED, Positions
+from relaytree.planning.tables.state import ACTIVE, EXPECTED, REQUESTED, WAITING, WATCHED, Positions
 
 _MAX_CHANNEL_COUNT, _MAX_TRIAL_COUNT = 40, 8  # Of the waiting channels in one trial, and of the trials in one epoch.
 _MAX_ATTEMPT_COUNT = 4  # Of one trial, each with less valuable victims.
 _RETRY_INTERVAL_S = 2.0  # Of a channel whose trial has failed, unless more of its pairs wait.
+_URGENT_MOVE_DURATION_S = 2.0  # After it, the request that waits for a victim's move has been answered.
 _LOWEST_PRIORITY = np.iinfo(np.int64).min
 
 
@@ -53,10 +56,12 @@ class Preemption:
         self._resolver, self._router = resolver, router
         self._priorities = demand.priorities
         min_priority = self._priorities[~network.is_channel_removed].min(initial=np.iinfo(np.int64).max)
+        self.is_enabled = True
         self.can_preempt = self._priorities > min_priority  # By channel.
         # By channel: until when no trial is repeated, and the number of its unserved pairs in the last one.
         self._retry_times_s, self._failed_counts = np.full((2, len(self._priorities)), -math.inf)
         self._preempted_keys: list[NDArray[np.uint32]] = []  # Since the last epoch.
+        self._moved_victims: dict[int, tuple[float, Positions]] = {}  # By channel: an expiry time, and the moved nodes.
 
     def preempt_channels(self) -> bool:
         """Serve the unserved pairs in descending priority, and return whether any route has changed."""
@@ -70,8 +75,10 @@ class Preemption:
             victims = self._select_victims(group, self._priorities[group[0]])
             if len(victims.channels) == 0:
                 continue
+            old_routes = self._network.copy_active_routes(victim_channels := np.unique(victims.channels))
             if self._run_trial(group, victims, UndoLog(self._network, self._editor)):
                 has_changed = True
+                self._record_moves(victim_channels, old_routes)
                 channels = np.concatenate([group, channels, victims.channels])
                 channels = self._select_candidates(np.unique(channels), is_priority_used=True)
                 continue
@@ -90,6 +97,39 @@ class Preemption:
                 if len((victims := self._select_victims(group, priority)).channels):
                     self._run_trial(group, victims, undo_log)
 
+    def get_deadline_s(self) -> float | None:
+        """Return when `list_urgent_channels` next omits a channel."""
+        return min((expiry_s for expiry_s, _ in self._moved_victims.values()), default=None)
+
+    def list_urgent_channels(self) -> tuple[int, ...]:
+        """Return the moving victims whose new links have their rate. Follows the epoch's `issue_reservations`."""
+        state, channels = self._network.state, []
+        for channel, (expiry_s, nodes) in list(self._moved_victims.items()):
+            nodes = nodes[state.flags[channel, nodes] & ACTIVE != 0]
+            links = state.link_indexes[state.parents[channel, nodes], nodes]
+            if self._editor.now_s >= expiry_s:
+                del self._moved_victims[channel]
+            elif (state.ledger["limit_kbps"][links] >= state.links["required_kbps"][links]).all():
+                channels.append(channel)
+        return tuple(channels)
+
+    def _record_moves(self, channels: Positions, old_routes: NDArray[np.uint16]) -> None:
+        routes = self._network.copy_active_routes(channels)
+        for channel, is_moved in zip(channels.tolist(), (routes != old_routes) & (routes != NO_NODE), strict=True):
+            if is_moved.any():
+                self._moved_victims[channel] = self._editor.now_s + _URGENT_MOVE_DURATION_S, np.flatnonzero(is_moved)
+
+    def list_event_pairs(self, old_pairs: frozenset[tuple[int, int]]) -> frozenset[tuple[int, int]]:
+        """Return `Directives.preempted_event_pairs` of the epoch after `old_pairs`. Precedes `mark_refusals`."""
+        if not (old_pairs or self._preempted_keys):
+            return old_pairs
+        channels = np.array(sorted({event.channel for event in self._demand.active_events}), np.intp)
+        channels, edges = find_unserved_pairs(self._network, channels, EXPECTED)
+        old_channels, old_edges = np.array(list(old_pairs), np.intp).reshape(-1, 2).T
+        keys = np.concatenate([compute_pair_keys(old_edges, old_channels), *self._preempted_keys])
+        is_preempted = check_members(compute_pair_keys(edges, channels), keys)
+        return frozenset(zip(channels[is_preempted].tolist(), edges[is_preempted].tolist(), strict=True))
+
     def mark_refusals(self, refusals: Table, old_refusals: Table) -> None:
         """Mark the refusals of the preempted pairs. A pair keeps its mark for as long as it lacks capacity."""
         is_preempted = np.isin(old_refusals["resource"], [Resource.PREEMPTED_TRUNK, Resource.PREEMPTED_EGRESS])
@@ -100,7 +140,7 @@ class Preemption:
 
     def _select_candidates(self, channels: NDArray[Any], is_priority_used: bool) -> Positions:
         """Return, by value, those of `channels` that have a publisher, unserved viewers and a possible victim."""
-        is_off_air = self._demand.is_off_air
+        is_off_air, channels = self._demand.is_off_air, channels if self.is_enabled else channels[:0]
         if not self._network.state.channels["branch_count"][is_off_air].any():
             channels = channels[self.can_preempt[channels] & is_priority_used]
         channels = self._resolver.find_congested_channels(channels[~is_off_air[channels]])

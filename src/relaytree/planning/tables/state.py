@@ -188,6 +188,7 @@ NODE_WORK_DTYPE = create_dtype(
     weight="f8",
     scale="f8",
     margin_ms="f8",
+    max_scale="f4",
     order="i4",  # Indexed by position, not by node, as are `path`, `old_node` and `member`.
     path="i4",
     old_node="i4",

@@ -17,12 +17,14 @@ Indexes = NDArray[np.int64]
 _RECENT_JOIN_BATCH_COUNT = 100  # They span the time until the planner knows a join.
 _MAX_JOIN_BATCH_SIZE = 10_000  # Only the initial viewers are more, and the first epoch has those.
 
+_CLOSED_BRANCH = -1  # In place of the channel of an old branch that has closed before its move finished.
+
 
 class Network:
     def __init__(self, plan: Plan) -> None:
         topology, self.plan = plan.topology, plan
         rows = [
-            (channel.origin, channel.delay_bound_ms, *compute_channel_load(plan.get_descriptor(index)))
+            (plan.get_active_origin(index), channel.delay_bound_ms, *compute_channel_load(plan.get_descriptor(index)))
             for index, channel in enumerate(topology.channels)
         ]
         self._channels = np.array(rows, subscriptions.CHANNEL_DTYPE)
@@ -35,6 +37,35 @@ class Network:
         self._previous_rates_kbps = np.zeros(len(plan.links), np.int64)  # Of the shapers, before the latest epoch.
         self._recent_joins = deque([np.empty((0, 2), np.int64)], _RECENT_JOIN_BATCH_COUNT)  # (channel, edge) rows.
         self.detour_count = 0  # Subscriptions whose last move to the primary parent was refused.
+
+    def find_moved_channels(self, plan: Plan) -> list[int]:
+        """Return the channels whose active origin differs in `plan`."""
+        origins = self._channels["origin"]
+        return [index for index, assignment in plan.origin_assignments.items() if assignment.node != origins[index]]
+
+    def change_origins(self, plan: Plan, channels: list[int]) -> None:
+        """Give `channels`, which have no subscription, their active origins in `plan`. Precedes `adopt_plan`."""
+        self._channels["origin"][channels] = [plan.get_active_origin(channel) for channel in channels]
+
+    def interrupt_subtrees(self, channels: Indexes, nodes: Indexes) -> tuple[Indexes, Indexes]:
+        """Close the old branches of moves below these pairs, and return all pairs that are supplied through them."""
+        distinct_channels, rows = np.unique(channels, return_inverse=True)
+        received = self._subscriptions[distinct_channels]
+        is_below = np.zeros(received.shape, np.bool_)
+        is_below[rows, nodes] = True
+        has_parent = received["user_count"] > 0
+        has_parent[np.arange(len(received)), self._channels["origin"][distinct_channels]] = False
+        while (is_new := np.take_along_axis(is_below, received["parent"], 1) & has_parent & ~is_below).any():
+            is_below |= is_new
+        for old_branches in self._open_moves.values():
+            is_closed = np.isin(old_branches[:, 0], distinct_channels)
+            rows = np.searchsorted(distinct_channels, old_branches[is_closed, 0])
+            is_closed[is_closed] = is_below[rows, old_branches[is_closed, 1]]
+            subscriptions.close_branches(self.overlay, old_branches[is_closed])
+            old_branches[is_closed, 0] = _CLOSED_BRANCH
+        self._is_changed[distinct_channels] = True
+        rows, nodes = np.nonzero(is_below)
+        return distinct_channels[rows], nodes
 
     def adopt_plan(self, plan: Plan) -> None:
         """Raise OperationError if `plan` deletes a link that has a subscription."""
@@ -88,6 +119,7 @@ class Network:
 
     def finish_moves(self, old_branches: Indexes) -> None:
         self._open_moves.pop(id(old_branches), None)
+        old_branches = old_branches[old_branches[:, 0] != _CLOSED_BRANCH]
         subscriptions.close_branches(self.overlay, old_branches)
         self._is_changed[old_branches[:, 0]] = True
 
@@ -146,7 +178,8 @@ class Network:
         return overloads_kbps
 
     def _list_old_branches(self) -> Indexes:
-        return np.concatenate([np.empty((0, 3), np.int64), *self._open_moves.values()])
+        old_branches = np.concatenate([np.empty((0, 3), np.int64), *self._open_moves.values()])
+        return np.asarray(old_branches[old_branches[:, 0] != _CLOSED_BRANCH])
 
     def _create_overlay(self, loads: NDArray[Any]) -> subscriptions.Overlay:
         plan, offset = self.plan, 0

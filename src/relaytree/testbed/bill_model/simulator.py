@@ -26,6 +26,7 @@ from relaytree.node.timing import OVERLAP_DURATION_S
 from relaytree.planning.bill import list_leases
 from relaytree.planning.demand.counts import count_by_site
 from relaytree.planning.engine import PlanningEngine
+from relaytree.planning.origins.virtual_origins import list_declared_publishers
 from relaytree.planning.planner import BRANCHES_PER_SIZING_STEP
 from relaytree.planning.result import PlanResult
 from relaytree.planning.steiner.lease_bound import LeaseBound
@@ -46,7 +47,7 @@ from relaytree.testbed.bill_model.report import (
     Sample,
     SimulationReport,
 )
-from relaytree.testbed.bill_model.snapshot import compute_first_plan
+from relaytree.testbed.bill_model.snapshot import apply_active_origins, compute_first_plan
 from relaytree.testbed.bill_model.steering import Steering, add_viewer_capacities
 from relaytree.testbed.bill_model.viewers import Viewers
 from relaytree.testbed.load.timing import PUBLISHER_LEAD_S
@@ -142,10 +143,9 @@ class Simulator:
         self._scheduler = sched.scheduler(lambda: self._now_s, self._advance_time)
         self._row_times_s = np.ascontiguousarray(scenario.demand["time_s"])
         self._played_row_count, self._unreported_rows = self._count_rows_until(self._now_s), scenario.demand[:0]
-        sent_topology = scale_bitrates(scenario.topology, settings.video.bitrate_factor)
-        self._lower_bound = LowerBound(sent_topology)
+        self._publishers = list_declared_publishers(scenario.topology)
         self._metro_bounds: list[float] = []  # By sample, with steering.
-        self._lease_bound, self._lease_bounds = LeaseBound(sent_topology), list[float]()
+        self._lease_bounds: list[float] = []
         self._samples: list[Sample] = []
         self._delay_checks: list[DelayCheck] = []
         self._full_plans: list[FullPlan] = []
@@ -172,6 +172,7 @@ class Simulator:
         self._meter, self._network = BillMeter(self._result), Network(self._result.plan)
         self._acknowledged_plan = self._result.plan  # The latest one for which the planner has the senders' reports.
         self._count_epoch(self._result)
+        self._create_bounds(self._result.plan)
         self._viewers = Viewers(self._network)
         is_refused = find_refused_pairs(self._result.plan, demand["channel"], demand["edge"])
         self._viewers.apply_demand(demand[~is_refused], 0.0)
@@ -271,9 +272,14 @@ class Simulator:
 
     def _adopt_epoch(self, result: PlanResult, acknowledged_plan: Plan) -> None:
         network, old_descriptors = self._network, self._network.plan.descriptors
+        if moved_channels := network.find_moved_channels(result.plan):  # Their viewers join the new trees below.
+            self._viewers.end_channels(moved_channels, self._now_s)
+            network.change_origins(result.plan, moved_channels)
+            self._create_bounds(result.plan)
         network.adopt_plan(result.plan)
-        if len(result.plan.refusals) and result.plan.descriptors is not old_descriptors:
-            changed_items = result.plan.descriptors.items() - old_descriptors.items()
+        if len(result.plan.refusals):
+            is_same = result.plan.descriptors is old_descriptors
+            changed_items = set() if is_same else result.plan.descriptors.items() - old_descriptors.items()
             self._viewers.end_refused_pairs([channel for channel, _ in changed_items], self._now_s)
         if self._steering is not None:
             self._steering.adopt_plan(result.plan)
@@ -316,6 +322,8 @@ class Simulator:
         self._engine.report_routes(*routes)
         self._acknowledged_plan = plan
         self._engine.acknowledge_epoch(plan.epoch, excess_kbps)
+        if plan.origin_assignments:  # Otherwise the origins' reports have no new content.
+            self._engine.acknowledge_publishers(plan, self._publishers)
 
     def _apply_link_reports(self, floors_kbps: RatesBySource, requests_kbps: RatesBySource) -> None:
         for source, rates_kbps in floors_kbps.items():
@@ -363,6 +371,10 @@ class Simulator:
         self._finish_planning()
 
     # Measurements.
+
+    def _create_bounds(self, plan: Plan) -> None:
+        topology = scale_bitrates(apply_active_origins(plan), self._settings.video.bitrate_factor)
+        self._lower_bound, self._lease_bound = LowerBound(topology), LeaseBound(topology)
 
     def _check_reservations(self, acknowledged_plan: Plan) -> None:
         plan = self._network.plan

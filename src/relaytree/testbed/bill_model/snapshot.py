@@ -8,13 +8,15 @@ import numpy as np
 from numpy.typing import NDArray
 
 from relaytree.model.node_plan import NO_NODE
-from relaytree.model.plan import create_empty_plan, find_refused_pairs, iterate_used_parents
+from relaytree.model.plan import Plan, create_empty_plan, find_refused_pairs, iterate_used_parents
 from relaytree.model.refusal import describe_refusal
 from relaytree.model.scenario import Scenario
 from relaytree.model.sizing import Descriptor
+from relaytree.model.topology import Topology
 from relaytree.planning.bill import Bill, LeaseUse, compute_plan_bill, list_leases
 from relaytree.planning.demand.counts import count_by_site
 from relaytree.planning.engine import PlanningEngine, compile_kernels
+from relaytree.planning.origins.virtual_origins import list_declared_publishers
 from relaytree.planning.result import PlanResult, PlanStatistics
 from relaytree.planning.settings import PlannerSettings
 from relaytree.planning.steiner.lease_bound import LeaseBound
@@ -49,12 +51,21 @@ class PlanReport(msgspec.Struct, omit_defaults=True):
 def compute_first_plan(
     engine: PlanningEngine, demand: NDArray[Any], descriptors: dict[int, Descriptor] | None = None
 ) -> PlanResult:
-    """Return the first epoch of a new `engine`, for the rows of `demand`."""
+    """Return the first epoch of a new `engine`, for the rows of `demand`. Backup origins have publishers too."""
+    engine.acknowledge_publishers(engine.plan, list_declared_publishers(engine.plan.topology))
     engine.set_descriptors(descriptors or {})
     engine.update_demand(demand["channel"], demand["edge"], demand["viewers"])
     result = engine.compute_plan(0.0)
     assert result is not None, "the first epoch is due at once"
     return result
+
+
+def apply_active_origins(plan: Plan) -> Topology:
+    """Return the topology of `plan` with each channel's active origin as its `origin`, for the lower bounds."""
+    channels = list(plan.topology.channels)
+    for index, assignment in plan.origin_assignments.items():
+        channels[index] = msgspec.structs.replace(channels[index], origin=assignment.node)
+    return msgspec.structs.replace(plan.topology, channels=tuple(channels))
 
 
 def create_plan_report(
@@ -76,6 +87,7 @@ def create_plan_report(
     for edge, channel, *cause in plan.refusals.tolist():
         channels[channel].refused[names[edge]] = describe_refusal(topology, edge, channel, *cause).reason
     links = plan.links[["source", "target", "reserved_kbps"]].tolist()
+    topology = apply_active_origins(plan)
     lease_bound = LeaseBound(topology).compute_bound(count_by_site(topology, served["channel"], served["edge"]))
     return PlanReport(
         bill=compute_plan_bill(plan),

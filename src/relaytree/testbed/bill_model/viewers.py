@@ -69,17 +69,28 @@ class Viewers:
         self.max_waiting_viewer_count = max(self.max_waiting_viewer_count, int(self._waiting["viewers"].sum()))
 
     def end_refused_pairs(self, channels: list[int], now_s: float) -> None:
-        """End the served pairs that the plan refuses for delay, and all refused ones of `channels`. They ask again."""
+        """End the served pairs that the plan refuses for delay or has preempted, and all refused ones of `channels`."""
         refusals = self._network.plan.refusals
         refusals = refusals[self._states[refusals["channel"], refusals["edge"]] == _SERVED]
         keys = compute_table_keys(refusals).tolist()
         times_s = [self._revocation_times_s.get(key, now_s + REVOCATION_TIMEOUT_S) for key in keys]
         self._revocation_times_s = dict(zip(keys, times_s, strict=True)) if self.has_leader else {}
         is_due = (np.array(times_s) <= now_s) & (refusals["resource"] == Resource.DELAY)
-        if not len(refusals := refusals[is_due | np.isin(refusals["channel"], channels)]):
-            return
-        requests = np.zeros(len(refusals), _REQUEST_DTYPE)
-        requests["channel"], requests["edge"], requests["time_s"] = refusals["channel"], refusals["edge"], now_s
+        is_due |= refusals["resource"] >= Resource.PREEMPTED_TRUNK
+        if len(refusals := refusals[is_due | np.isin(refusals["channel"], channels)]):
+            self._end_pairs(refusals["channel"], refusals["edge"], now_s)
+
+    def end_channels(self, channels: list[int], now_s: float) -> None:
+        origins = [self._network.plan.get_active_origin(channel) for channel in channels]
+        self._end_pairs(np.array(channels), np.array(origins), now_s)
+
+    def _end_pairs(self, channels: NDArray[Any], edges: NDArray[Any], now_s: float) -> None:
+        """Stop these pairs' subscriptions, and so those below them. Their viewers ask again."""
+        channels, edges = self._network.interrupt_subtrees(channels.astype(np.int64), edges.astype(np.int64))
+        is_served = self._states[channels, edges] == _SERVED
+        channels, edges = channels[is_served], edges[is_served]
+        requests = np.zeros(len(channels), _REQUEST_DTYPE)
+        requests["channel"], requests["edge"], requests["time_s"] = channels, edges, now_s
         pairs = requests["channel"].copy(), requests["edge"].copy()
         self._network.leave_channels(*pairs)
         self._changes.append((now_s, -1, compute_pair_keys(*pairs)))
