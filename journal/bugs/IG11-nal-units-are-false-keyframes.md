@@ -14,3 +14,6 @@ The first idea, to group by timestamp, failed on the muxer's output: its later s
 The steady pass took 7.7 to 13.3 µs instead of 6.7 to 11.5, with the changes for IG19 and IG21. The whole origin takes about 120.
 
 **Test.** `tests/node/ingest/test_divided_pictures.py`
+
+**fMP4.** The edge's converter took each such PES packet for a picture too. It now joins them by the same rule, which
+`test_picture_in_several_pes_packets_is_one_sample` in `tests/node/output/hls/test_fmp4.py` shows.

@@ -146,8 +146,9 @@ class Packager:
         """Whether every player can start with the present playlist."""
         if (window := self._window) is None:
             return False
-        is_full = min(window.count_live_segments(), window.count_arrived_segments()) >= MIN_SEGMENT_COUNT
-        return is_full or self._starts_with_former_window()
+        if window.count_live_segments() < MIN_SEGMENT_COUNT:
+            return self._starts_with_former_window()
+        return window.pending_index < 0 or window.count_arrived_segments() >= MIN_SEGMENT_COUNT
 
     def prepare_start(self, playlist_format: PlaylistFormat) -> bool:
         """Return whether a player can start that accepts fewer than `MIN_SEGMENT_COUNT` segments.
@@ -193,8 +194,8 @@ class Packager:
             return
         for reduced_frame in outline.frames[: outline.reduced_count]:
             self._add_frame(reduced_frame)
-        for segment in self._window.segments if self._window else ():
-            segment.is_pending = True
+        if self._window is not None:
+            self._window.mark_segments_pending()
         for frame in (*outline.frames[outline.reduced_count :], *self._early_frames):
             if frame is not None:
                 self._add_frame(frame)
@@ -302,7 +303,7 @@ class Packager:
 
     def _ensure_listed_media(self, window: SegmentWindow) -> bool:
         """Return whether the playlist has no pending segment. If the history is late, it begins after them."""
-        if window.find_pending_index() < window.first_listed_index:
+        if window.pending_index < window.first_listed_index:
             return True
         if window.has_other_renditions or not (self.is_history_late and window.count_arrived_segments()):
             return False
@@ -347,7 +348,8 @@ class Packager:
             return None
         if position is not None and not _is_listed(window, *position):
             return None
-        if (view := self._select_view(window, request)) is COMMON_VIEW:
+        view = COMMON_VIEW if position and not request.is_resumption else self._select_view(window, request)
+        if view is COMMON_VIEW:
             playlist = self._playlists.get_playlist(window, request.format)
         else:
             playlist = playlists.render_media_playlist(window, self._list_other_renditions(), request.format, view)

@@ -51,8 +51,7 @@ def lists_parts(window: SegmentWindow, playlist_format: PlaylistFormat) -> bool:
     """hls.js places raw MPEG audio at the start of each part, wherever the multiplexer has put it, and then stalls."""
     if not window.has_parts or playlist_format.is_local:
         return False
-    is_raw_audio = playlist_format.is_for_script and not playlist_format.is_fmp4
-    return not (is_raw_audio and any(is_mpeg_audio(segment.audio.header) for segment in window.list_segments()))
+    return not playlist_format.is_for_script or playlist_format.is_fmp4 or not is_mpeg_audio(window.audio_header)
 
 
 def quote_name(name: str) -> str:

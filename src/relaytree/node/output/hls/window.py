@@ -31,7 +31,7 @@ _MAX_PART_BYTES = MAX_WINDOW_BYTES // 4
 _MAX_SKIPPED_SEGMENT_COUNT = LISTED_TARGET_COUNT
 # After a longer absence of the publisher, in target durations, no new session starts with the earlier segments.
 MAX_RECONNECTION_TARGET_COUNT = 2
-_MIN_DURATION_US = 1000
+_MIN_DURATION_US, _MAX_GOP_US = 1000, round(1e6 * MAX_KEYFRAME_INTERVAL_S)
 _MAX_HOLE_US = 2_000_000  # Chromium's player fails at a longer one.
 
 
@@ -99,6 +99,7 @@ class SegmentWindow:
         """Requires `can_start_window`."""
         self.segments = deque[Segment]()
         self.start_index = self.first_listed_index = stamp.segment_index
+        self.pending_index = -1  # Of the last pending segment.
         self._publication_start_index = stamp.segment_index  # A new session needs segments from here on.
         self._stamp_time_us = _read_origin_time_us(frame)  # Of the latest stamped frame.
         self._declared_target_s = stamp.target_duration_s
@@ -113,6 +114,7 @@ class SegmentWindow:
         self._last_frame = frame  # Of the open part, which begins with the latest stamped frame.
         self._start_segment(frame, payload, stamp)
         self.segments[-1].audio = stamp.audio or NO_AUDIO_TRACK
+        self.audio_header = self.segments[-1].audio.header  # The latest one that a stamp has given.
 
     @property
     def position(self) -> tuple[int, int]:
@@ -144,17 +146,13 @@ class SegmentWindow:
         """Return the duration of the latest publication's segments, listed or not."""
         return sum(segment.duration_us for segment in self.segments if segment.index >= self._publication_start_index)
 
-    def find_pending_index(self) -> int:
-        """Return the index of the last pending segment, or -1."""
-        return max((segment.index for segment in self.segments if segment.is_pending), default=-1)
-
     def count_arrived_segments(self) -> int:
         """Return the number of complete listed segments after the last pending one."""
-        return self.position[0] - max(self.first_listed_index, self.find_pending_index() + 1)
+        return self.position[0] - max(self.first_listed_index, self.pending_index + 1)
 
     def omit_pending_segments(self) -> None:
         """Begin the playlist after them. A player that has an earlier playlist can still get them."""
-        self.first_listed_index = max(self.first_listed_index, self.find_pending_index() + 1)
+        self.first_listed_index = max(self.first_listed_index, self.pending_index + 1)
 
     def measure_silence_s(self, frame: Buffer) -> float:
         """Return the time from the latest stamped frame until `frame`, at the origin."""
@@ -210,7 +208,9 @@ class SegmentWindow:
             self._start_part(frame, payload)
         else:
             self.segments[-1].add_gaps(stamp.time_us, stamp.part_index - len(self.segments[-1].parts))
-        self.segments[-1].audio = stamp.audio or self.segments[-1].audio
+        if (audio := stamp.audio) is not None:
+            self.segments[-1].audio = audio
+            self.audio_header = self.audio_header if audio.header is None else audio.header
         if (following := self.get_segment(segment_index + 1)) is not None:
             segment.is_last |= following.is_discontinuity
         if stamp.segment_index > segment_index:
@@ -228,6 +228,10 @@ class SegmentWindow:
         if not self.segments[-1].parts and len(self.segments) > 1:
             self.segments.pop()
 
+    def mark_segments_pending(self) -> None:
+        for segment in self.segments:
+            segment.is_pending, self.pending_index = True, segment.index
+
     def complete_segments(self, source: "SegmentWindow") -> None:
         """Give the pending segments the media of `source`, which was cut from the same frames in full."""
         for segment in self.segments:
@@ -235,10 +239,12 @@ class SegmentWindow:
                 for index, part in enumerate(complete.parts):
                     segment.parts[index] = Part(segment.parts[index].duration_us, part.data)
                 segment.size_bytes, segment.is_pending = complete.size_bytes, False
+        self.pending_index = max((segment.index for segment in self.segments if segment.is_pending), default=-1)
         self._omit_needless_segments()
 
     def discard_pending_segments(self) -> None:
         """Make them gaps, because their media will not arrive."""
+        self.pending_index = -1
         for segment in self.segments:
             if segment.is_pending:
                 segment.parts = [Part(part.duration_us, None) for part in segment.parts]
@@ -337,17 +343,20 @@ class SegmentWindow:
             if not is_listed and duration_us >= 2 * listed_us + target_us:
                 break
             duration_us, kept_count = duration_us + segment.duration_us, kept_count + 1
-            dependent_us = dependent_us + segment.duration_us if segment.is_dependent else 0
-            max_dependent_us = min(max(max_dependent_us, dependent_us), round(1e6 * MAX_KEYFRAME_INTERVAL_S))
-            min_duration_us = listed_us + max_dependent_us
-            min_duration_us += 0 if segment.is_independent else round(1e6 * MAX_KEYFRAME_INTERVAL_S)
+            if segment.is_independent:
+                dependent_us, min_duration_us = 0, listed_us + max_dependent_us
+            else:
+                dependent_us += segment.duration_us * segment.is_dependent
+                max_dependent_us = min(max(max_dependent_us, dependent_us), _MAX_GOP_US)
+                min_duration_us = listed_us + max_dependent_us + _MAX_GOP_US
             if is_listed and (duration_us >= min_duration_us or segment.index <= self.first_listed_index):
                 is_listed, listed_us = False, duration_us
                 self.first_listed_index = max(self.first_listed_index, segment.index)
         while len(self.segments) > kept_count:
             self.segments.popleft()
         self.first_listed_index = max(self.first_listed_index, self.segments[0].index)
-        self._omit_needless_segments()
+        if self.pending_index >= self.first_listed_index:
+            self._omit_needless_segments()
 
     def _omit_needless_segments(self) -> None:
         """A new player needs no segment before its first three, and a pending one may never arrive."""
