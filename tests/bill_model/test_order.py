@@ -17,6 +17,7 @@ from relaytree.planning.settings import PlannerSettings
 from relaytree.testbed.bill_model import ordering
 from relaytree.testbed.bill_model.demand_peaks import select_peaks
 from relaytree.testbed.bill_model.ordering import OrderSettings, _OrderSearch, compute_order
+from relaytree.testbed.bill_model.simulator import SimulationSettings, simulate_scenario
 from relaytree.testbed.builtin_scenarios import load_scenario
 from relaytree.testbed.video.settings import VideoSettings
 from tests.support.orders import VIDEO, count_shortfalls, create_random_days
@@ -186,3 +187,15 @@ def test_small_budget_refuses_the_lowest_priorities_first(tmp_path, write_day):
 def test_bad_argument_is_named(tmp_path, write_day, arguments, message):
     with pytest.raises(InputError, match=message):
         create_order(tmp_path, write_day("day", 1), *arguments)
+
+
+@pytest.mark.parametrize(
+    "seed", [0, 8, pytest.param(33, marks=pytest.mark.xfail(reason="OF6", strict=True, raises=AssertionError))]
+)
+def test_cold_start_stays_within_an_order_with_terms(seed):
+    (day,) = create_random_days(seed)
+    trunks, order, _ = order_days([day])
+    settings = SimulationSettings(40, delay_check_count=0, video=VIDEO, warm_up_s=20)
+    report = simulate_scenario(Scenario(replace(day.topology, trunks=trunks), day.demand), settings)
+    assert (report.refusal_count, report.samples[-1].unprotected_pair_count) == (0, 0)
+    assert sum(lease.monthly_cost for lease in report.leases) <= 1.05 * order.monthly_cost

@@ -164,16 +164,16 @@ def test_floor_raises_a_lease_at_once():
     assert list_leased_rates_mbps(driver.results) == [10, 1000]
 
 
-@pytest.mark.xfail(reason="OF1", strict=True, raises=AssertionError)
-def test_floor_of_one_backlog_raises_no_lease():
-    driver = EngineDriver(create_leased_topology(lease_sizes_mbps=(10, 1000), min_term_s=1000), FEW_PAIRS, SETTINGS)
+def test_temporary_rate_raises_a_lease_without_a_term_only_for_one_replay():
+    driver = EngineDriver(create_leased_topology(lease_sizes_mbps=(5, 20, 1000)), FEW_PAIRS[:1], SETTINGS)
     driver.settle()
     links = driver.plan.links
-    driver.engine.set_floors(0, dict.fromkeys(links["target"][links["source"] == 0].tolist(), 12_000))
-    driver.run_for(16)
-    driver.engine.set_floors(0, {})
-    driver.settle(40)
-    assert list_leased_rates_mbps(driver.results) == [10]
+    requests = dict.fromkeys(links["target"][links["source"] == 0].tolist(), (900_000, 0, 0))
+    driver.engine.handle_report(NodeReport(0, 1, driver.plan.epoch, rate_requests=requests))
+    driver.run_for(2)
+    driver.engine.handle_report(NodeReport(0, 1, driver.plan.epoch))
+    driver.settle(SETTLING_DURATION_S)
+    assert list_leased_rates_mbps(driver.results) == [5, 20, 5]
 
 
 def test_lease_without_sizes_has_room_for_the_replay_of_a_resume():
@@ -260,11 +260,73 @@ def test_lease_of_a_release_that_saved_only_the_table_keeps_its_rate_and_term(co
     assert get_lease(successor.plan).term_end_time_s == lease.term_end_time_s
 
 
-@pytest.mark.xfail(reason="OF6", strict=True, raises=AssertionError)
-def test_guess_for_a_new_stream_raises_no_lease():
-    driver = EngineDriver(create_leased_topology(lease_sizes_mbps=(1000,), committed_mbps=10), FEW_PAIRS, SETTINGS)
+def report_guess(driver, guess, minimum):
+    """Report like an origin, which repeats a descriptor until the plan has it."""
+    descriptors = {0: guess} if guess != driver.plan.get_descriptor(0) else {}
+    report = NodeReport(0, 1, driver.plan.epoch, descriptors=descriptors, minimum_descriptors={0: minimum})
+    driver.engine.handle_report(report)
+    return driver.run_for(1)
+
+
+def create_guessed_stream(**tariff):
+    """Return a driver, and the guess and the minimum descriptor of its channel 0."""
+    driver = EngineDriver(create_leased_topology(min_term_s=1000, **tariff), FEW_PAIRS, SETTINGS)
     driver.settle()
     minimum = driver.plan.get_descriptor(0)
-    driver.engine.set_descriptors({0: Descriptor(minimum.mean_kbps, 8000.0, 1000.0)}, {0: minimum})
-    driver.run_for(3)
-    assert list_leased_rates_mbps(driver.results) == [10]
+    return driver, Descriptor(minimum.mean_kbps, 8000.0, 1000.0), minimum
+
+
+@pytest.mark.parametrize(("sizes_mbps", "committed_mbps"), [((1000,), 10), ((1000,), 40), ((40, 1000), 0), ((), 40)])
+def test_guess_for_a_new_stream_uses_only_what_is_leased(sizes_mbps, committed_mbps):
+    driver, guess, minimum = create_guessed_stream(lease_sizes_mbps=sizes_mbps, committed_mbps=committed_mbps)
+    leased_mbps = get_lease(driver.plan).leased_mbps
+    results = [result for _ in range(40) for result in report_guess(driver, guess, minimum)]
+    assert list_leased_rates_mbps(driver.results) == [leased_mbps]
+    assert driver.results[-1].statistics.unprotected_pair_count == len(driver.settle().refused_pairs) == 0
+    assert driver.plan.get_descriptor(0).burst_kbit < guess.burst_kbit
+    assert driver.plan.get_descriptor(0).burst_kbit > minimum.burst_kbit or leased_mbps == 10
+    assert len({result.plan.get_descriptor(0) for result in results}) <= 2  # A full plan may free some rate.
+
+
+def test_guess_yields_to_new_viewers_and_returns_after_them():
+    driver, guess, minimum = create_guessed_stream(lease_sizes_mbps=(1000,), committed_mbps=80)
+    report_guess(driver, guess, minimum)
+    assert driver.plan.get_descriptor(0) == guess
+    driver.set_viewers(MANY_PAIRS, 1)
+    assert not driver.settle().refused_pairs
+    assert driver.plan.get_descriptor(0) != guess
+    driver.set_viewers(MANY_PAIRS[2:], 0)
+    for _ in range(40):
+        report_guess(driver, guess, minimum)
+    assert driver.plan.get_descriptor(0) == guess
+    assert list_leased_rates_mbps(driver.results) == [80]
+
+
+def test_measured_descriptor_raises_a_lease_and_the_guess_uses_the_new_size():
+    driver, guess, minimum = create_guessed_stream(lease_sizes_mbps=(1000,), committed_mbps=10)
+    report_guess(driver, guess, minimum)
+    report_guess(driver, guess, Descriptor(minimum.mean_kbps, 3000.0, 300.0))
+    assert list_leased_rates_mbps(driver.results) == [10, 1000]
+    assert driver.plan.get_descriptor(0) == guess
+
+
+def play_growth(**tariff):
+    """Channels get their first viewers at two a second, until a third of them have some. Return the driver."""
+    trunk = replace(create_trunk(0, 1, PRICE), **tariff)
+    driver = EngineDriver(create_topology([3], [trunk], map(create_channel, range(120))))
+    driver.settle()
+    for channel in range(40):
+        driver.set_viewers([(channel, 1)], 1)
+        driver.run_for(0.5)
+    driver.settle(60)
+    return driver
+
+
+def test_headroom_for_a_growth_uses_only_what_is_leased():
+    reserved_mbps = [get_lease(result.plan).reserved_mbps for result in play_growth(committed_mbps=1).results]
+    size_mbps = round(1.3 * reserved_mbps[-1])
+    assert max(reserved_mbps) > 1.5 * size_mbps
+    results = play_growth(lease_sizes_mbps=(size_mbps, 1000), min_term_s=1000).results
+    assert list_leased_rates_mbps(results) == [size_mbps]
+    assert max(get_lease(result.plan).reserved_mbps for result in results) > 0.98 * size_mbps
+    assert not any(len(result.plan.refusals) or result.statistics.unprotected_pair_count for result in results)

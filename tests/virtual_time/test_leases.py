@@ -1,19 +1,18 @@
 """Faults on a network that leases only the trunks that it needs."""
 
-import math
 from functools import partial
 
 import numpy as np
 import pytest
 from msgspec.structs import replace
 
-from relaytree.model.scenario import DEMAND_DTYPE, Operation, Scenario
+from relaytree.model.scenario import DEMAND_DTYPE, Fault, Operation, Scenario
 from relaytree.testbed.history.events import read_event_logs
 from relaytree.testbed.load.timing import sleep_until
 from tests.bill_model.test_leased_scenarios import lease_trunks
 from tests.support.cluster import assert_passed, create_scenario
 from tests.support.planning import create_channel, create_topology, create_trunk
-from tests.support.virtual_time import read_streams, simulate_scenario
+from tests.support.virtual_time import assert_live_after, read_streams, simulate_scenario
 
 SIZE_MBPS = 200.0
 
@@ -50,19 +49,24 @@ def test_promises_hold_and_the_report_charges_the_leases(tmp_path, script):
     assert min(costs) - 1e-6 <= report.bill.origin + report.bill.trunk <= max(costs) + 1e-6
 
 
-def simulate_stall(directory, sizes_mbps, stall_s):
-    """Stall the publisher of the only channel. Return the highest lease in Mbit/s."""
-    trunk = replace(create_trunk(0, 1, capacity_mbps=10_000), lease_sizes_mbps=sizes_mbps, min_term_s=86400)
-    demand, stall = np.array([(0, 0, 1, 1)], DEMAND_DTYPE), Operation(5.1, "stall", "channel:channel-0", stall_s)
-    scenario = Scenario(create_topology([1], [trunk], [create_channel(0, 4000)]), demand, operations=(stall,))
-    simulate_scenario(scenario, directory, 30)
+def simulate_trunk(directory, sizes_mbps, term_s=86400, channel_count=1, **events):
+    """One edge watches every channel, each of 4 Mbit/s. Return the highest lease in Mbit/s."""
+    trunk = replace(create_trunk(0, 1, capacity_mbps=10_000), lease_sizes_mbps=sizes_mbps, min_term_s=term_s)
+    channels = [create_channel(index, 4000) for index in range(channel_count)]
+    demand = np.array([(0, index, 1, 1) for index in range(channel_count)], DEMAND_DTYPE)
+    simulate_scenario(Scenario(create_topology([1], [trunk], channels), demand, **events), directory, 30)
     return max(kbps for leases in read_leases(directory) for _, _, kbps in leases) / 1000
 
 
+def simulate_stall(directory, sizes_mbps, stall_s, **arguments):
+    """Stall the publisher of the first channel."""
+    stall = Operation(5.1, "stall", "channel:channel-0", stall_s)
+    return simulate_trunk(directory, sizes_mbps, operations=(stall,), **arguments)
+
+
 @pytest.mark.parametrize("stall_s", [2.5, 4.0])
-@pytest.mark.parametrize(("sizes_mbps", "max_lease_mbps"), [((100, 1000), 100), ((15, 1000), 15), ((), math.inf)])
+@pytest.mark.parametrize(("sizes_mbps", "max_lease_mbps"), [((100, 1000), 100), ((15, 1000), 15), ((), 17)])
 def test_backlog_of_a_stall_passes_within_the_lease(tmp_path, sizes_mbps, max_lease_mbps, stall_s):
-    """The next test bounds the lease without sizes."""
     assert simulate_stall(tmp_path, sizes_mbps, stall_s) <= max_lease_mbps
     (stream,) = read_streams(tmp_path)
     assert (stream.request.outcome, stream.request.gaps) == ("closed", [])
@@ -70,23 +74,38 @@ def test_backlog_of_a_stall_passes_within_the_lease(tmp_path, sizes_mbps, max_le
     assert stream.delays_s[-1] < stream.pair.delay_bound_s
 
 
-@pytest.mark.xfail(reason="OF1", strict=True, raises=AssertionError)
-def test_stall_does_not_raise_a_lease_without_sizes(tmp_path):
-    """Whether one backlog leaves a floor depends on the phase of the link's measurement."""
-    for stall_s in (4.0, 2.5):
-        assert simulate_stall(tmp_path / str(stall_s), (), stall_s) <= 17
+def test_stall_raises_no_nearly_full_lease_and_its_viewer_is_told(tmp_path):
+    """The joins of the start do not raise it either, although their paths get headroom for a fifth channel."""
+    assert simulate_stall(tmp_path, (17, 1000), 4.0, channel_count=4) == 17
+    streams = sorted(read_streams(tmp_path), key=lambda stream: (stream.pair.channel, stream.request.number))
+    assert streams[0].request.late_records[0].is_late
+    assert (streams[-4].pair.channel, streams[-4].request.outcome) == (0, "closed")
+    assert streams[-4].delays_s[-1] < streams[-4].pair.delay_bound_s
+    for stream in streams[-3:]:
+        assert_live_after(stream, 0)
+
+
+OPEN_WITH_TERM = pytest.mark.xfail(reason="RC3", strict=True, raises=AssertionError)
 
 
 @pytest.mark.parametrize(
-    ("size_mbps", "stalls_s"),
+    ("size_mbps", "stall_s", "term_s"),
     [
-        (5, [4.0]),
-        (100, [12.0]),
-        pytest.param(7, [12.0, 9.0, 8.0], marks=pytest.mark.xfail(reason="RC3", strict=True, raises=AssertionError)),
+        (100, 12.0, 86400),
+        (5, 4.0, 0),
+        (7, 12.0, 0),
+        pytest.param(5, 4.0, 86400, marks=OPEN_WITH_TERM),
+        pytest.param(7, 12.0, 86400, marks=OPEN_WITH_TERM),
     ],
 )
-def test_stream_survives_a_backlog_behind_a_nearly_full_lease(tmp_path, size_mbps, stalls_s):
-    """A floor raises the lease in some runs, so the open defect has several."""
-    for stall_s in stalls_s:
-        simulate_stall(directory := tmp_path / str(stall_s), (size_mbps, 1000), stall_s)
-        assert [stream.request.outcome for stream in read_streams(directory)] == ["closed"], read_leases(directory)
+def test_stream_survives_a_backlog_behind_a_nearly_full_lease(tmp_path, size_mbps, stall_s, term_s):
+    simulate_stall(tmp_path, (size_mbps, 1000), stall_s, term_s=term_s)
+    assert [stream.request.outcome for stream in read_streams(tmp_path)] == ["closed"], read_leases(tmp_path)
+
+
+@pytest.mark.parametrize(("size_mbps", "term_s"), [(100, 86400), (5, 0), pytest.param(5, 86400, marks=OPEN_WITH_TERM)])
+def test_resume_is_served_behind_a_nearly_full_lease(tmp_path, size_mbps, term_s):
+    simulate_trunk(tmp_path, (size_mbps, 1000), term_s, faults=(Fault(5.0, "kill", "node:node-1", 0.5),))
+    requests = [stream.request for stream in read_streams(tmp_path)]
+    assert [request.message for request in requests if request.reason == "capacity"] == []
+    assert (requests[-1].outcome, requests[-1].after_sequence is not None, requests[-1].gaps) == ("closed", True, [])

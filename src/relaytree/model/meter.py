@@ -11,6 +11,8 @@ of this module, so the origin runs it on a list and the simulator compiles it wi
 import math
 from collections.abc import MutableSequence, Sequence
 
+from msgspec.structs import astuple
+
 from relaytree.model.sizing import (
     PEAK_DEVIATION_COUNT,
     RATE_MARGIN,
@@ -100,9 +102,25 @@ class EstimatedDescriptor(Descriptor, frozen=True):
     minimum: Descriptor
 
     def is_mostly_guessed(self) -> bool:
-        """Return whether `minimum` is lower than the two meters' thresholds for a rise can explain."""
-        factor, minimum = 1 + _RAISE_FRACTION, self.minimum
-        return self.burst_kbit > factor * minimum.burst_kbit or self.deviation_kbps > factor * minimum.deviation_kbps
+        return is_mostly_guessed(self, self.minimum)
+
+
+def is_mostly_guessed(descriptor: Descriptor, minimum: Descriptor) -> bool:
+    """Return whether `minimum` is lower than the two meters' thresholds for a rise can explain."""
+    factor = 1 + _RAISE_FRACTION
+    return (
+        descriptor.burst_kbit > factor * minimum.burst_kbit
+        or descriptor.deviation_kbps > factor * minimum.deviation_kbps
+    )
+
+
+def compute_minimum_descriptor(
+    descriptor: Descriptor, minimum_meter: Sequence[float], declared: Descriptor
+) -> Descriptor:
+    """Return `EstimatedDescriptor.minimum` for a variable stream with `descriptor`."""
+    if not minimum_meter[HAS_EXCEEDED_DECLARATION]:
+        return declared
+    return Descriptor(*map(min, astuple(descriptor), astuple(get_descriptor(minimum_meter))))
 
 
 def create_meter(

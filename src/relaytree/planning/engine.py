@@ -3,6 +3,7 @@
 import math
 from collections import deque
 from collections.abc import Iterable, Iterator, Sequence
+from functools import partial
 from typing import Any
 
 import msgspec
@@ -24,6 +25,7 @@ from relaytree.model.topology import Channel, Node, Site, Topology, Trunk
 from relaytree.planning.capacity.descriptor_raises import DescriptorRaises
 from relaytree.planning.capacity.reservations import (
     Acknowledgements,
+    estimate_lease_requirements,
     issue_reservations,
     release_earlier_limits,
     release_reservations,
@@ -48,6 +50,7 @@ from relaytree.planning.routing.descriptors import select_measured_descriptors
 from relaytree.planning.routing.refusals import create_refusals, find_unserved_pairs
 from relaytree.planning.routing.relief import Relief
 from relaytree.planning.settings import PlannerSettings, Protection
+from relaytree.planning.steiner.graph import Floats
 from relaytree.planning.strategy import Strategy
 from relaytree.planning.tables.route_tables import encode_routes
 from relaytree.planning.tables.state import ACTIVE, ADMITTED, WATCHED
@@ -453,6 +456,9 @@ class PlanningEngine:
         planner.reconciler.remove_excess_overlaps()
         self._is_renewal_due |= planner.demand.growth.pop_release(planner.demand.session_duration_s, now_s)
         is_renewing = self._update_headroom(now_s) and self._check_renewal(now_s)
+        planner.editor.remove_widenings(partial(self._estimate_lease_requirements, now_s, False))
+        if planner.network.tariffs.has_terms:
+            planner.descriptors.fit_guesses_to_leases(partial(self._estimate_lease_requirements, now_s), is_full)
         if has_moved or self._count_unserved_pairs() < ordered_count:  # The sizing of the headroom serves pairs too.
             self._is_headroom_stale |= planner.enforce_admission_order()
         is_renewing &= not self._failover.has_running_switchover()  # Its former tree has only leases.
@@ -810,6 +816,16 @@ class PlanningEngine:
             raise_leaf_spare(planner.network)
         return is_sized
 
+    def _estimate_lease_requirements(self, now_s: float, has_new_descriptors: bool) -> Floats:
+        """Return the rate that each trunk's lease must cover, once the headroom fits the adopted descriptors."""
+        planner = self._planner
+        if has_new_descriptors:
+            self._is_headroom_stale = True
+            self._update_headroom(now_s)
+        floor_kbps = planner.floors.compute_floors_kbps(self._floor_kbps)
+        required_kbps = estimate_lease_requirements(planner.network, self.plan.epoch + 1, floor_kbps)
+        return required_kbps + planner.graph.estimate_unsized_headroom_kbps()
+
     def _find_unreported_nodes(self) -> NDArray[np.bool_]:
         is_unreported = ~self._planner.network.is_node_removed
         is_unreported[[*self._acknowledgements.epochs, *self._lost_nodes]] = False
@@ -847,6 +863,7 @@ class PlanningEngine:
         links, components_kbps, self._is_raise_waiting = issue_reservations(
             network,
             planner.leases,
+            planner.growth_headroom,
             epoch,
             is_renewing,
             temporary_kbps,

@@ -2,6 +2,7 @@
 
 from collections import deque
 from collections.abc import Generator, Iterator
+from functools import partial
 
 import numpy as np
 from numpy.typing import NDArray
@@ -28,6 +29,7 @@ from relaytree.planning.moves.evacuation import Evacuation
 from relaytree.planning.protection.bypasses import BypassSpare
 from relaytree.planning.protection.deputies import size_deputy_spare
 from relaytree.planning.protection.failure_spare import iterate_protection, set_standby_queue_delay
+from relaytree.planning.protection.growth_headroom import GrowthHeadroom
 from relaytree.planning.protection.heals import size_heal_headroom
 from relaytree.planning.protection.joins import add_distant_arrivals, iterate_join_headroom
 from relaytree.planning.protection.lane_joins import size_growth_headroom
@@ -114,6 +116,7 @@ class Planner:
         self._lane_descriptors = self.descriptors.adopted  # Those that `_iterate_lanes` has seen.
         self.floors = LinkFloors(self.network, self.editor, self.router, self.lanes)
         self._bypasses = BypassSpare(self.network, self.graph, settings.protection == Protection.TRUNK)
+        self.growth_headroom = GrowthHeadroom(self.network)
         self.unprotected_pair_count = 0
         self._is_sizing_outdated = self._has_events = False
         self._all_channels = np.arange(len(topology.channels), dtype=np.int32)
@@ -398,25 +401,36 @@ class Planner:
             yield from self._iterate_protection(branches, is_short, step_count)
         spare_kbps = self.network.state.headrooms["protection_kbps"][: self.network.link_count]
         self.graph.trunk_spare_kbps = self.network.sum_by_trunk(spare_kbps)
-        arrivals = self.demand.forecast_arrivals(self._settings.join_horizon_s, self.editor.now_s)
-        if self._settings.join_horizon_s:
-            add_distant_arrivals(self.network, self.graph, arrivals)
+        arrivals, steady_arrivals = self.demand.forecast_arrivals(self._settings.join_horizon_s, self.editor.now_s)
+        for each in (arrivals, steady_arrivals):
+            if each is not None and self._settings.join_horizon_s:
+                add_distant_arrivals(self.network, self.graph, each)
         self.editor.session_duration_s = self.demand.session_duration_s
+        size_spare = partial(self._size_further_spare, branches)
+        yield from self.growth_headroom.iterate_steady_sizing(steady_arrivals, step_count, size_spare)
         yield from iterate_join_headroom(self.network, arrivals, step_count)
         if self._settings.join_horizon_s:
             size_growth_headroom(self.network, self.demand.growth.estimate_recent_rates(self.editor.now_s))
         if is_full and self.standby_plane.add_standbys_for_joins():
+            self.growth_headroom.separate_growth()
             self._update_roles(self._rank_trunks(), is_optimizing=False)
             yield from self._iterate_sizing_attempt(is_full=False, step_count=step_count)
             return
+        if not size_spare():
+            branches["is_unprotected"] |= lacks_backup
+        self.growth_headroom.separate_growth()
         if self._settings.protection != Protection.NONE:
-            size_deputy_spare(self.network, branches, self._is_pinned)
-            if not self._bypasses.reserve_spare():
-                branches["is_unprotected"] |= lacks_backup
             self.unprotected_pair_count = int(np.count_nonzero(branches["is_unprotected"]))
         else:
             self.unprotected_pair_count = int(self.network.state.channels["served_count"].sum())
         self.update_heal_headroom()
+
+    def _size_further_spare(self, branches: Records) -> bool:
+        """Size the spare of deputies and bypasses, after the join headroom. Return whether the bypasses' fits."""
+        if self._settings.protection == Protection.NONE:
+            return True
+        size_deputy_spare(self.network, branches, self._is_pinned)
+        return self._bypasses.reserve_spare()
 
     def update_heal_headroom(self) -> None:
         """Size the headroom for the pairs that a heal would request, and for the listed edges of steered viewers."""

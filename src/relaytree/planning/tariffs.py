@@ -28,6 +28,7 @@ class Tariffs:
         self.has_sizes: NDArray[np.bool_] = np.any(self.sizes_kbps > 0, axis=1)
         # These trunks' leases outlast their reservations.
         self.has_history: NDArray[np.bool_] = self.has_sizes | (self.terms_s > 0)
+        self.has_terms = bool(self.terms_s.any())
         self._steps_kbps = np.where(self.has_sizes, self.sizes_kbps.max(axis=1, initial=0), 1.0)
 
     def round_up(self, rates_kbps: _Floats, trunks: Any = slice(None)) -> _Floats:

@@ -175,12 +175,10 @@ class SiteGraph:
     def record_headroom(self, headroom_kbps: Floats) -> None:
         self.trunk_headroom_kbps, self._sized_kbps = headroom_kbps, self._network.trunks["used_kbps"].copy()
 
-    def estimate_max_used_kbps(self) -> Floats:
-        """Return the `used_kbps` that fit the next epoch's leases, if the spare grows as much as the traffic has."""
-        network = self._network
-        leased_kbps = np.maximum(network.tariffs.round_up(self.estimate_promised_kbps()), network.lease_targets_kbps)
-        growth_kbps = (network.trunks["used_kbps"] - self._sized_kbps).clip(0)
-        return np.asarray(leased_kbps - self.trunk_headroom_kbps - growth_kbps)
+    def estimate_unsized_headroom_kbps(self) -> Floats:
+        """Return what the next sizing adds to `trunk_headroom_kbps`, if that grows like the trunks' summed rate."""
+        growth_factor = self._network.trunks["used_kbps"].sum() / max(self._sized_kbps.sum(), 1)
+        return np.asarray(np.floor(self.trunk_headroom_kbps * np.clip(growth_factor - 1, 0, 1)))
 
     def estimate_free_lease_kbps(self) -> Floats:
         """Return what moves may add to each trunk without raising the least lease for its current rate."""

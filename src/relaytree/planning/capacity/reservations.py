@@ -33,6 +33,7 @@ from relaytree.planning.capacity.link_rates import (
     write_sort_keys,
 )
 from relaytree.planning.jit.parallel import map_blocks
+from relaytree.planning.protection.growth_headroom import GrowthHeadroom
 from relaytree.planning.result import RESERVATION_COMPONENTS
 from relaytree.planning.steiner.graph import Floats
 from relaytree.planning.tables.links import set_queue_delay
@@ -265,8 +266,8 @@ def _copy_rows(table: Indexes, rows: Positions, selection: Indexes, is_scatter: 
             target[column] = source[column]
 
 
-def _limit_to_leases(network: Network, leases: Leases, epoch: int, rows: Positions, requests: Indexes) -> Floats:
-    """Return the most that each trunk may reserve. `requests` has the lasting classes of the links `rows`."""
+def _sum_lease_requirements(network: Network, epoch: int, rows: Positions, requests: Indexes) -> Floats:
+    """Return the rate that each trunk's lease must cover. `requests` has the lasting classes of the links `rows`."""
     state, links, ledger = network.state, network.links, network.state.ledger[: network.link_count]
     is_lost = state.nodes["rank"] == UNUSABLE
     is_overdue = is_lost[links["source"]] | is_lost[links["target"]] | ~state.hops["is_usable"][links["hop"]]
@@ -279,28 +280,54 @@ def _limit_to_leases(network: Network, leases: Leases, epoch: int, rows: Positio
     required_kbps = network.sum_by_trunk(promised_kbps)
     if (has_term_only := network.tariffs.has_history & ~network.tariffs.has_sizes).any():
         # No rounding leaves such a lease a free part, so it has the optional headroom, and room for one replay.
-        backlog_kbps = network.sum_by_trunk(links["rate_kbps"]).clip(0, state.channels["rate_kbps"].max(initial=0))
-        backlog_kbps = (
-            (_LEASED_REPLAY_FACTOR * backlog_kbps).clip(max=network.trunks["capacity_kbps"] - required_kbps).round()
-        )
+        backlog_kbps = _compute_replay_room_kbps(network, required_kbps)
         promised_kbps[rows] = np.maximum(
             promised_kbps[rows], sum_requested_kbps(requests, ledger["reserved_kbps"][rows])
         )
         whole_kbps = np.maximum(network.sum_by_trunk(promised_kbps), required_kbps + backlog_kbps)
         required_kbps = np.where(has_term_only, whole_kbps, required_kbps)
-    return leases.limit_reservations(required_kbps)
+    return required_kbps
+
+
+def _compute_replay_room_kbps(network: Network, required_kbps: Floats) -> Floats:
+    """Return the rate above `required_kbps` at which one backlog or resume passes each trunk in time."""
+    rates_kbps = network.sum_by_trunk(network.links["rate_kbps"])
+    rates_kbps = _LEASED_REPLAY_FACTOR * rates_kbps.clip(0, network.state.channels["rate_kbps"].max(initial=0))
+    return np.asarray(rates_kbps.clip(max=network.trunks["capacity_kbps"] - required_kbps).round())
+
+
+def _sum_promised_by_trunk(network: Network, rows: Positions, requests: Indexes) -> Floats:
+    """`requests` has the links `rows`."""
+    sums_kbps = np.bincount(network.links["hop"][rows], sum_promised_kbps(requests), len(network.state.hops))
+    return sums_kbps[: len(network.trunks)].astype(np.float64)
+
+
+def estimate_lease_requirements(network: Network, epoch: int, floor_kbps: Floats) -> Floats:
+    """Return the rate that each trunk's lease would have to cover in `epoch`."""
+    no_rates_kbps, rows = np.zeros(network.link_count), np.flatnonzero(network.links["hop"] < len(network.trunks))
+    inputs = _create_rate_inputs(network, False, {}, no_rates_kbps, no_rates_kbps, floor_kbps)
+    required_kbps = _sum_lease_requirements(network, epoch, rows, _request_lasting_rates(inputs, rows))
+    return np.asarray(np.minimum(required_kbps, network.trunks["capacity_kbps"]))
 
 
 def _request_lasting_rates(inputs: RateInputs, rows: Positions) -> Indexes:
-    """Return the requests of the links `rows` without temporary rate, which must not raise a lease."""
-    requests, no_rates_kbps = np.empty((len(inputs.links), COLUMN_COUNT), np.int32), np.zeros(len(inputs.links))
-    inputs = inputs._replace(replay_kbps=no_rates_kbps, resume_kbps=no_rates_kbps)
+    """Return the requests of the links `rows` without temporary or retained rate, which must not start a term."""
+    no_rates_kbps, ledger = np.zeros(len(inputs.links)), inputs.ledger[: len(inputs.links)].copy()
+    inputs = inputs._replace(replay_kbps=no_rates_kbps, resume_kbps=no_rates_kbps, ledger=ledger, is_renewing=True)
+    return _request_row_rates(inputs, rows)
+
+
+def _request_row_rates(inputs: RateInputs, rows: Positions) -> Indexes:
+    requests = np.empty((len(inputs.links), COLUMN_COUNT), np.int32)
     request_rates(inputs, rows, requests, np.zeros(len(inputs.resources)))
     return requests[rows]
 
 
-def _grant_requests(network: Network, leases: Leases, epoch: int, inputs: RateInputs, all_rows: Positions) -> Indexes:
-    """Return each link's row of requests, within the capacities and the leases."""
+def _grant_requests(
+    network: Network, leases: Leases, growth: GrowthHeadroom, epoch: int, steady_inputs: RateInputs, all_rows: Positions
+) -> tuple[Indexes, RateInputs]:
+    """Return each link's row of requests within the capacities and the leases, and their inputs with `growth`."""
+    inputs = steady_inputs._replace(headrooms=growth.add_growth(np.full(len(network.trunks), np.inf)))
     state, requests = network.state, np.empty((len(all_rows), COLUMN_COUNT), np.int32)
     capacities_kbps = np.append(state.nodes["egress_kbps"], state.hops["capacity_kbps"])
     capacities_kbps[-1] = 0  # The hop of a missing trunk: its links only wait for their release.
@@ -326,18 +353,29 @@ def _grant_requests(network: Network, leases: Leases, epoch: int, inputs: RateIn
         return table
 
     if network.tariffs.has_leases:
-        max_kbps = _limit_to_leases(network, leases, epoch, rows, divide_rows(_request_lasting_rates(inputs, rows)))
+        lasting_requests = _request_lasting_rates(steady_inputs, rows)
+        temporary_kbps = _sum_promised_by_trunk(network, rows, full_requests)
+        temporary_kbps -= _sum_promised_by_trunk(network, rows, lasting_requests)
+        required_kbps = _sum_lease_requirements(network, epoch, rows, divide_rows(lasting_requests))
+        # Without a term, a rise is billed only for the hold time, so no stream ends for lack of room for its replay.
+        temporary_kbps = np.minimum(temporary_kbps, _compute_replay_room_kbps(network, required_kbps)).clip(0)
+        max_kbps = leases.limit_reservations(required_kbps + temporary_kbps * (network.tariffs.terms_s == 0))
         leased_kbps[trunks] = np.minimum(leased_kbps[trunks], max_kbps)
         optional_kbps[trunks] = np.where(network.tariffs.has_sizes, leased_kbps[trunks], capacities_kbps[trunks])
+        if inputs.headrooms is not steady_inputs.headrooms:
+            free_kbps = max_kbps - _sum_promised_by_trunk(network, rows, _request_row_rates(steady_inputs, rows))
+            inputs = inputs._replace(headrooms=growth.add_growth(free_kbps))
+            full_requests = _request_row_rates(inputs, rows)
     divide_rows(full_requests)
     divide_raises(full_requests, state.ledger["reserved_kbps"][rows], leased_kbps, np.zeros((3, len(is_full))))
     map_blocks(partial(_copy_rows, requests, rows, full_requests, True), all_rows[: len(rows)], _MIN_LINKS_PER_THREAD)
-    return requests
+    return requests, inputs
 
 
 def issue_reservations(
     network: Network,
     leases: Leases,
+    growth: GrowthHeadroom,
     epoch: int,
     is_renewing: bool,
     replay_kbps: ReportedRates,
@@ -353,7 +391,7 @@ def issue_reservations(
     """
     inputs = _create_rate_inputs(network, is_renewing, replay_kbps, resume_kbps, early_kbps, floor_kbps)
     all_rows = np.arange(network.link_count)
-    requests = _grant_requests(network, leases, epoch, inputs, all_rows)
+    requests, inputs = _grant_requests(network, leases, growth, epoch, inputs, all_rows)
     keys, positions = np.empty_like(all_rows), np.empty_like(all_rows)
     map_blocks(lambda rows: write_sort_keys(inputs.links, rows, requests, keys), all_rows, _MIN_LINKS_PER_THREAD)
     # One sort of (key, row) words is several times faster than an argsort of the keys.

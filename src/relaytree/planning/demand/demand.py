@@ -21,6 +21,7 @@ from relaytree.planning.tables.state import (
     WAITING,
     WATCHED,
     Indexes,
+    Rates,
     entry_kernel,
 )
 
@@ -197,8 +198,11 @@ class Demand:
         is_majority = self._network.sum_by_site(~has_role) > self._network.sum_by_site(has_role)
         return np.asarray(~has_role & is_majority[state.nodes["site"]] & state.channels["follows_lane"].any())
 
-    def forecast_arrivals(self, horizon_s: float, now_s: float) -> NDArray[np.float32]:
-        """Return the argument of `iterate_join_headroom`, and write each node's `arrival_share`."""
+    def forecast_arrivals(self, horizon_s: float, now_s: float) -> tuple[Rates, Rates | None]:
+        """Return the argument of `iterate_join_headroom`, and write each node's `arrival_share`.
+
+        The second result is the same without the growth. It is None unless there is growth, and a trunk has a term.
+        """
         nodes = self._network.state.nodes
         rates = self._forecast.compute_arrival_rates(self.site_viewers, now_s)
         horizon_s = min(horizon_s, max(_MAX_TURNOVER * self._forecast.session_duration_s, _MIN_HORIZON_S))
@@ -210,6 +214,7 @@ class Demand:
         start_rates = self._forecast.compute_start_rates(self.site_viewers)
         arrivals += np.multiply(start_rates, np.float32(horizon_s), out=start_rates)
         edge_counts = sum_by_site(nodes["is_edge"] & ~self._network.is_node_removed)
+        steady_arrivals = arrivals.copy() if self._network.tariffs.has_terms else None
         self.growth.add_arrivals(arrivals, self.site_viewers, edge_counts, self.session_duration_s, horizon_s, now_s)
         self.last_viewer_times_s[self.site_viewers.any(axis=0)] = now_s
         arrivals[:, self.last_viewer_times_s < now_s - SITE_IDLE_TIMEOUT_S] = -1
@@ -218,4 +223,6 @@ class Demand:
         is_bypassed = is_steered[nodes["site"]] & self._select_edges_without_role()
         shares = self._forecast.get_edge_shares(nodes["is_edge"] & ~self._network.is_node_removed & ~is_bypassed)
         nodes["arrival_share"] = np.where(is_bypassed, -1, shares)
-        return arrivals
+        if steady_arrivals is None or not (arrivals > steady_arrivals).any():
+            return arrivals, None
+        return arrivals, np.minimum(steady_arrivals, arrivals)

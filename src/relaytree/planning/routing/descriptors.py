@@ -1,10 +1,12 @@
 """Adopts the descriptors that the origins' meters publish."""
 
-from collections.abc import Mapping, Set
+from collections.abc import Callable, Mapping, Set
 
 import numpy as np
+from msgspec.structs import astuple
 from numpy.typing import NDArray
 
+from relaytree.model.meter import is_mostly_guessed
 from relaytree.model.plan import Plan
 from relaytree.model.sizing import PEAK_DEVIATION_COUNT, Descriptor, compute_declared_descriptor
 from relaytree.model.topology import Topology
@@ -12,6 +14,7 @@ from relaytree.planning.demand.demand import Demand
 from relaytree.planning.routing.refusals import find_unserved_pairs
 from relaytree.planning.routing.router import Router
 from relaytree.planning.routing.tree_editor import TreeEditor
+from relaytree.planning.steiner.graph import Floats
 from relaytree.planning.tables.floors import hold_floors, release_floors
 from relaytree.planning.tables.links import change_branch, list_flagged_nodes, set_queue_delay
 from relaytree.planning.tables.network import Network
@@ -35,6 +38,8 @@ _MAX_VALUE = 1e9
 # Before an admitted stream ends because it has grown, a link's queue takes these multiples of its allowance in turn.
 _GROWTH_QUEUE_FACTORS = (1.6, 2.0)
 _MAX_DRIFT_FACTOR = 1.1  # A smaller rise of a stream's peak rate is the noise of its meter.
+# The shares of a guess's excess over its minimum descriptor that are tried in turn, where a lease cannot hold it all.
+_GUESS_SHARES = (1.0, 0.75, 0.5, 0.25, 0.0)
 
 
 def select_measured_descriptors(plan: Plan, topology: Topology, published_channels: Set[int]) -> dict[int, Descriptor]:
@@ -59,6 +64,7 @@ class ChannelDescriptors:
         self.pending: dict[int, Descriptor] = {}
         self._minimums: dict[int, Descriptor] = {}  # From `NodeReport.minimum_descriptors`.
         self._unserved_counts: dict[int, int] = {}  # By channel, after its latest trial of the minimum descriptor.
+        self._lowered_guesses: dict[int, tuple[Descriptor, float]] = {}  # By channel: the guess, and its adopted share.
 
     def forget_minimums(self, channels: Set[int]) -> None:
         self._minimums = {channel: each for channel, each in self._minimums.items() if channel not in channels}
@@ -68,6 +74,10 @@ class ChannelDescriptors:
         self.forget_minimums(descriptors.keys())
         self._minimums |= {channel: minimum for channel, minimum in minimums.items() if _is_valid(minimum)}
         for channel, descriptor in descriptors.items():
+            share = self._lowered_guesses.pop(channel, (descriptor, 1.0))[1]
+            if share < 1 and channel in self._minimums and _is_valid(descriptor):
+                self._lowered_guesses[channel] = descriptor, share
+                descriptor = _interpolate_descriptors(self._minimums[channel], descriptor, share)
             if self.adopted.get(channel) == descriptor:
                 self.pending.pop(channel, None)
             elif _is_valid(descriptor):
@@ -104,6 +114,43 @@ class ChannelDescriptors:
                 return
             descriptors = descriptors | {channel: minimums[channel] for channel in selected}
             descriptors = {channel: each for channel, each in descriptors.items() if each != self._get_adopted(channel)}
+
+    def fit_guesses_to_leases(self, estimate_required_kbps: Callable[[bool], Floats], is_retry_due: bool) -> None:
+        """Lower the guesses of new streams until no trunk with a term leases more than for their minimum descriptors.
+
+        Any channel may need a trunk's headroom, so all guesses get the same share. `estimate_required_kbps` returns
+        what each lease must cover; its argument is whether descriptors have changed since the headroom was sized.
+        """
+        network, has_changed = self._network, False
+        self._lowered_guesses = {key: each for key, each in self._lowered_guesses.items() if key in self._minimums}
+        if is_retry_due and self._lowered_guesses:
+            has_changed = self._adopt_guess_share({key: each for key, (each, _) in self._lowered_guesses.items()}, 1.0)
+        guesses = {
+            channel: adopted
+            for channel, minimum in self._minimums.items()
+            if is_mostly_guessed(adopted := self._get_adopted(channel), minimum)
+        } | {channel: guess for channel, (guess, _) in self._lowered_guesses.items()}
+        if not (guesses or has_changed):
+            return
+        max_kbps = np.where(network.tariffs.terms_s > 0, network.lease_targets_kbps, np.inf)
+        if (estimate_required_kbps(has_changed) <= max_kbps).all():
+            return
+        old_share = max((self._lowered_guesses.get(channel, (None, 1.0))[1] for channel in guesses), default=0.0)
+        min_kbps = estimate_required_kbps(self._adopt_guess_share(guesses, 0.0))
+        max_kbps = np.maximum(max_kbps, network.tariffs.round_up(min_kbps))
+        has_lease_risen = (min_kbps > network.lease_targets_kbps)[network.tariffs.terms_s > 0].any()
+        for share in (share for share in _GUESS_SHARES if share < old_share or has_lease_risen):
+            if (estimate_required_kbps(self._adopt_guess_share(guesses, share)) <= max_kbps).all():
+                return
+
+    def _adopt_guess_share(self, guesses: dict[int, Descriptor], share: float) -> bool:
+        """Adopt the descriptors at `share` between the minimum ones and `guesses`. Return whether any has changed."""
+        old_descriptors = self.adopted
+        for channel, guess in guesses.items():
+            self._lowered_guesses[channel] = guess, share
+        self.record_descriptors(guesses, {channel: self._minimums[channel] for channel in guesses})
+        self.adopt_pending()
+        return self.adopted is not old_descriptors
 
     def _lower_guesses(self, minimums: dict[int, Descriptor], losing_channels: list[int]) -> None:
         """Adopt those of `minimums` that free capacity in a site of `losing_channels`. Later reports undo that."""
@@ -183,6 +230,10 @@ class ChannelDescriptors:
 def _is_valid(descriptor: Descriptor) -> bool:
     is_valid = 0 < descriptor.mean_kbps < _MAX_VALUE and 0 < descriptor.burst_kbit < _MAX_VALUE
     return is_valid and 0 <= descriptor.deviation_kbps < _MAX_VALUE
+
+
+def _interpolate_descriptors(minimum: Descriptor, guess: Descriptor, share: float) -> Descriptor:
+    return Descriptor(*(low + share * (high - low) for low, high in zip(astuple(minimum), astuple(guess), strict=True)))
 
 
 def _compute_peak_rates_kbps(channels: Records) -> NDArray[np.float64]:

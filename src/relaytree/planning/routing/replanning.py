@@ -327,12 +327,8 @@ def widen_paths(
     added_channels: Indexes,
     expiry_s: float,
     max_utilization: float,
-    hop_kbps: NDArray[np.float64],
 ) -> None:
-    """Until `expiry_s`, add a load of `added_channels` to each branch above an `UNADMITTED` node. Clears the flag.
-
-    `hop_kbps` replaces the hops' capacities.
-    """
+    """Until `expiry_s`, add a load of `added_channels` to each branch above an `UNADMITTED` node. Clears the flag."""
     for row, channel_index in enumerate(channels):
         flags, rate_kbps = state.flags[channel_index], state.channels[added_channels[row]].rate_kbps
         state.counters[STAMP] += 1
@@ -341,9 +337,9 @@ def widen_paths(
             flags[node] ^= UNADMITTED
             while flags[node] & ACTIVE and state.node_work[node].stamp != state.counters[STAMP]:
                 state.node_work[node].stamp, parent = state.counters[STAMP], to_int(state.parents[channel_index, node])
-                sender, hop = state.nodes[parent], state.links[state.link_indexes[parent, node]].hop
+                sender, hop = state.nodes[parent], state.hops[state.links[state.link_indexes[parent, node]].hop]
                 available_kbps = max_utilization * sender.egress_kbps - sender.used_kbps
-                available_kbps = min(available_kbps, max_utilization * hop_kbps[hop] - state.hops[hop].used_kbps)
+                available_kbps = min(available_kbps, max_utilization * hop.capacity_kbps - hop.used_kbps)
                 if available_kbps > _WIDENING_RESERVE * rate_kbps:
                     add_overlap(state, to_int(added_channels[row]), parent, node, expiry_s)
                 node = parent

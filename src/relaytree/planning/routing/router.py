@@ -169,6 +169,9 @@ class Router:
                 yield
             for batch in self._editor.iterate_batches(step_channels):
                 trees = self._improve_trees(batch, move_cost, start_count)
+                if self._network.tariffs.has_terms:
+                    rows = find_raising_moves(self._network, graph, batch, trees)
+                    trees[rows] = batch.trees[rows]
                 self._editor.apply_trees(batch.channels, trees, move_cost=move_cost)
                 self._solved_site_counts[batch.channels] = batch.is_terminal.sum(axis=1)
             self.is_surging[step_channels] = False

@@ -1,7 +1,7 @@
 """Reads channels' site trees, solves new ones and applies them: the Python side of the `replanning` kernels."""
 
 import math
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from typing import Any, NamedTuple
 
 import numpy as np
@@ -22,6 +22,7 @@ from relaytree.planning.routing.replanning import (
 from relaytree.planning.settings import PlannerSettings, Protection
 from relaytree.planning.steiner.graph import NO_ARC, NO_SITE, Floats, Tree, raise_arc_costs
 from relaytree.planning.strategy import Strategy
+from relaytree.planning.tables.links import remove_overlaps
 from relaytree.planning.tables.network import Network
 from relaytree.planning.tables.state import (
     REQUESTED,
@@ -248,9 +249,14 @@ class TreeEditor:
             added_channels = largest_channels if is_largest_added else channels
             self._network.reserve_overlaps(int(state.channels["branch_count"][channels].sum()))
             arguments = channels.astype(np.int32), added_channels.astype(np.int32), self.now_s + _WIDENING_DURATION_S
-            capacities_kbps = state.hops["capacity_kbps"].copy()
-            if self._network.tariffs.has_leases:  # This headroom is too brief to buy a further size.
-                trunks = np.flatnonzero(self._network.tariffs.has_sizes)
-                max_kbps = self._graph.estimate_max_used_kbps()
-                capacities_kbps[trunks] = np.minimum(capacities_kbps[trunks], max_kbps[trunks])
-            widen_paths(self._network.state, *arguments, _MAX_WIDENED_UTILIZATION, capacities_kbps)
+            widen_paths(self._network.state, *arguments, _MAX_WIDENED_UTILIZATION)
+
+    def remove_widenings(self, estimate_required_kbps: Callable[[], Floats]) -> None:
+        """End the headroom of `widen_blocked_paths` on each trunk whose lease would rise; it is too brief for that."""
+        network, overlaps = self._network, self._network.overlaps
+        is_widening = (overlaps["epoch"] == 0) & (overlaps["expiry_s"] < math.inf)
+        if is_widening.any() and network.tariffs.has_history.any():
+            is_rising = network.tariffs.has_history & (estimate_required_kbps() > network.lease_targets_kbps)
+            is_widening &= np.isin(network.links["hop"][overlaps["link"]], np.flatnonzero(is_rising))
+            overlaps["expiry_s"][is_widening] = -math.inf
+            remove_overlaps(network.state, 0, -math.inf)

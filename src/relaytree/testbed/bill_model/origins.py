@@ -8,9 +8,17 @@ from numba.extending import register_jitable
 from numpy.typing import NDArray
 
 from relaytree.jit.compilation import njit
-from relaytree.model.meter import METER_FIELD_COUNT, create_meter, get_descriptor, record_frame
+from relaytree.model.meter import (
+    HAS_EXCEEDED_DECLARATION,
+    METER_FIELD_COUNT,
+    compute_minimum_descriptor,
+    create_meter,
+    create_minimum_meter,
+    get_descriptor,
+    record_frame,
+)
 from relaytree.model.records import MAX_FRAME_SIZE_BYTES
-from relaytree.model.sizing import FRAME_OVERHEAD_BYTES, KBIT_PER_BYTE, Descriptor
+from relaytree.model.sizing import FRAME_OVERHEAD_BYTES, KBIT_PER_BYTE, Descriptor, compute_declared_descriptor
 from relaytree.model.topology import Channel
 from relaytree.planning.jit.parallel import map_blocks
 from relaytree.testbed.video.settings import VideoSettings
@@ -39,10 +47,15 @@ _MIN_CHANNELS_PER_THREAD = 200
 
 
 class Origins:
-    """Every stream began `stream_age_s` before `start_time_s`."""
+    """Every stream began `stream_age_s` before `start_time_s`. `has_minimums` adds the minimum meters."""
 
     def __init__(
-        self, channels: Sequence[Channel], video: VideoSettings, stream_age_s: float, start_time_s: float = 0.0
+        self,
+        channels: Sequence[Channel],
+        video: VideoSettings,
+        stream_age_s: float,
+        start_time_s: float = 0.0,
+        has_minimums: bool = False,
     ) -> None:
         streams = create_streams(video, channels)
         parts = [part for stream in streams for part in (stream, stream.successor or stream)]
@@ -65,6 +78,9 @@ class Origins:
         first_time_s = start_time_s - stream_age_s
         self._next_indexes = np.array([stream.get_next_index(first_time_s) for stream in streams], np.int64)
         self._meters = np.array([create_meter(channel) for channel in channels]).reshape(-1, METER_FIELD_COUNT)
+        self._declared = [compute_declared_descriptor(channel) for channel in channels if has_minimums]
+        minimum_meters = list(map(create_minimum_meter, channels, self._declared))
+        self._minimum_meters = np.array(minimum_meters, np.float64).reshape(-1, METER_FIELD_COUNT)
         self._has_new_descriptor = np.zeros(len(channels), np.bool_)
         self._time_s = start_time_s
         no_frames = np.empty(0, FRAME_DTYPE)
@@ -82,8 +98,16 @@ class Origins:
         self._has_new_descriptor[channels] = False
         return {channel: get_descriptor(self._meters[channel]) for channel in channels.tolist()}
 
+    def get_minimums(self, descriptors: dict[int, Descriptor]) -> dict[int, Descriptor]:
+        """Return `NodeReport.minimum_descriptors` for a result of `pop_descriptors`."""
+        return {
+            channel: compute_minimum_descriptor(descriptor, self._minimum_meters[channel], self._declared[channel])
+            for channel, descriptor in descriptors.items()
+            if self._declared and descriptor.deviation_kbps
+        }
+
     def _run_kernel(self, channels: NDArray[np.int64], frames: NDArray[Any]) -> int:
-        state = self._next_indexes, self._meters, self._has_new_descriptor
+        state = self._next_indexes, self._meters, self._minimum_meters, self._has_new_descriptor
         return int(_publish_frames(channels, self._streams, self._clip, *state, self._time_s, frames))
 
 
@@ -94,6 +118,7 @@ def _publish_frames(
     clip: NDArray[Any],
     next_indexes: NDArray[np.int64],
     meters: NDArray[np.float64],
+    minimum_meters: NDArray[np.float64],
     has_new_descriptor: NDArray[np.bool_],
     end_time_s: float,
     frames: NDArray[Any],
@@ -111,6 +136,11 @@ def _publish_frames(
             size_bytes = min(int(row.relative_size * stream.mean_size_bytes), MAX_FRAME_SIZE_BYTES)
             size_kbit = (size_bytes + FRAME_OVERHEAD_BYTES) * KBIT_PER_BYTE
             has_new_descriptor[channel] |= record_frame(meter, size_kbit, stream.period_s, row.is_keyframe)
+            if len(minimum_meters):
+                minimum_meter = minimum_meters[channel]
+                had_exceeded = minimum_meter[HAS_EXCEEDED_DECLARATION]
+                has_new_descriptor[channel] |= record_frame(minimum_meter, size_kbit, stream.period_s, row.is_keyframe)
+                has_new_descriptor[channel] |= minimum_meter[HAS_EXCEEDED_DECLARATION] != had_exceeded
             if len(frames):
                 frame, frame_count = frames[frame_count], frame_count + 1
                 frame.time_s, frame.size_kbit = time_s, size_kbit

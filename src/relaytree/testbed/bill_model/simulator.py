@@ -159,7 +159,8 @@ class Simulator:
 
         stream_age_s = 0.0 if settings.warm_up_s else settings.stream_age_s
         history_s, channels = min(stream_age_s, WINDOW_S), scenario.topology.channels
-        self._origins = Origins(channels, settings.video, stream_age_s - history_s, self._now_s - history_s)
+        has_terms = any(trunk.min_term_s for trunk in scenario.topology.trunks)  # Guesses must not raise those leases.
+        self._origins = Origins(channels, settings.video, stream_age_s - history_s, self._now_s - history_s, has_terms)
         earlier_frames = self._origins.publish_frames(self._now_s)
         self._steering = None if home_plan is None else Steering(scenario, home_plan)
         if self._steering is None:
@@ -249,7 +250,8 @@ class Simulator:
 
     def _send_descriptors(self) -> None:
         if descriptors := self._origins.pop_descriptors():
-            self._schedule_call(_REPORT_LATENCY_S, self._receive_input, self._engine.set_descriptors, descriptors)
+            arguments = descriptors, self._origins.get_minimums(descriptors)
+            self._schedule_call(_REPORT_LATENCY_S, self._receive_input, self._engine.set_descriptors, *arguments)
 
     def _send_demand_reports(self, tick: int) -> None:
         """Edges report in turn, each once per REPORT_INTERVAL_S, and at once if they have a blocked join."""

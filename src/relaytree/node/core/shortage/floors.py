@@ -28,6 +28,8 @@ _CHANNELS_PER_CHECK = 48
 MIN_INTERVAL_PER_CHANNEL_S = 0.005
 # A channel whose newest frame is older than that of another by this much has an origin with a different clock.
 _MAX_CLOCK_OFFSET_US = 500_000
+# Catch-ups recur if they have followed each other for this long, at shorter intervals.
+_RECURRENCE_S = 2 * WINDOW_S
 
 
 class FloorMonitor:
@@ -35,6 +37,8 @@ class FloorMonitor:
         self._node = node
         self._floors_kbps: dict[OutgoingLink, int] = {}
         self._states: WeakKeyDictionary[Shaper, list[float]] = WeakKeyDictionary()
+        # By channel: the start of its latest catch-up, and when the first and the latest of a series were seen.
+        self._catch_ups: dict[int, tuple[int, float, float]] = {}
         self._measurement: Iterator[Channel] | None = None
         self._measurement_time_s, self._min_measurement_time_s = math.inf, 0.0
 
@@ -55,6 +59,19 @@ class FloorMonitor:
             self._measurement = None
         return now_s if self._measurement else self._measurement_time_s
 
+    def _find_min_sequence(self, channel: Channel, paced: range, now_s: float) -> int:
+        """Return the sequence number from which the frames of `channel` count.
+
+        The origin does not pace the frames before the first grant, nor the start of a backlog. So the frames before a
+        catch-up count only if catch-ups recur, as they do for a publisher that sends in batches.
+        """
+        min_sequence = channel.children.first_grant_sequence + 1
+        old_start, first_time_s, last_time_s = self._catch_ups.get(channel.index, (0, -math.inf, -math.inf))
+        if paced.start != old_start:
+            first_time_s, last_time_s = first_time_s if now_s < last_time_s + _RECURRENCE_S else now_s, now_s
+            self._catch_ups[channel.index] = paced.start, first_time_s, last_time_s
+        return min_sequence if last_time_s - first_time_s >= _RECURRENCE_S else max(min_sequence, paced.stop)
+
     def _measure_links(self, now_s: float) -> Iterator[Channel]:
         """Update the floors. Yields each channel after reading its buffer."""
         node = self._node
@@ -67,14 +84,14 @@ class FloorMonitor:
         end_time_us, rows, interrupted_indexes = max(newest_times_us.values(), default=0), dict[int, int](), set()
         results = np.zeros((len(newest_times_us), 2 * BIN_COUNT + 2))  # A row of `measure_channel` for each channel.
         for result, (channel, time_us) in zip(results, newest_times_us.items(), strict=True):
-            rows[channel.index] = len(rows)
+            rows[channel.index], paced = len(rows), _list_paced_sequences(node, channel)
             if measure_channel(
                 channel.buffer.list_frame_addresses(),
                 array("q", chain.from_iterable(channel.clocks.offsets_ms.items())),
                 end_time_us if time_us > end_time_us - _MAX_CLOCK_OFFSET_US else time_us,
-                channel.children.first_grant_sequence + 1,  # The origin does not pace earlier frames.
-                channel.paced_sequences.start,
-                channel.paced_sequences.stop,
+                self._find_min_sequence(channel, paced, now_s),
+                paced.start,
+                paced.stop,
                 result,
             ):
                 interrupted_indexes.add(channel.index)
@@ -114,6 +131,12 @@ class FloorMonitor:
         self._floors_kbps = floors_kbps
         if floors_kbps:
             self._measurement_time_s = min(self._measurement_time_s, now_s + WINDOW_S - MEASUREMENT_DELAY_S)
+
+
+def _list_paced_sequences(node: NodeState, channel: Channel) -> range:
+    """`paced_sequences` ends at the latest poll, but a running catch-up has paced the later frames too."""
+    poll, paced = node.spare_polls.get(channel), channel.paced_sequences
+    return range(paced.start, channel.buffer.last_sequence + 1) if poll and poll.requested_kbps else paced
 
 
 def _count_renditions(node: NodeState, indexes: Collection[int]) -> tuple[int, int]:
