@@ -9,11 +9,11 @@ The ledger sums the classes that the promises require, rounds that up, and gives
 the trunk's capacity, so unreleased optional headroom delays a raise by one acknowledgement instead of buying a size. A release that is overdue counts as required.
 
 The headroom for blocked joins lasts 1.5 s but is part of a link's load. In a test with a flash crowd it doubled a lease, so it now stops at the lease.
-The first limit used the last sized spare, which is 0 on a trunk that the crowd has just opened, and the lease still rose.
+The first limit used the last sized spare, which is 0 on a trunk that the crowd has just opened, and the lease still rose. Each epoch now [checks the real requirement](bugs/OF1-stall-raises-lease.md).
 
 A bill is the reservations plus the unused rest of each lease. Pricing each link by its share of the lease was the alternative, but a lease without a link has no row then.
 
-Temporary rate first counted as promised, and [one stall bought a size for a year](bugs/OF1-stall-raises-lease.md). Those classes now stop at the lease.
+Temporary rate first counted as promised, and [one stall bought a size for a year](bugs/OF1-stall-raises-lease.md). Those classes now stop at a lease with a term, and so do [a growth's headroom and a stream's guess](bugs/OF6-cold-start-raises-leases.md).
 The [state of a lease](bugs/AD2-apply-changes-leases.md) is all in the plan, and its times [move with the clock](bugs/CP12-term-follows-wrong-clock.md).
 
 ## Choosing the trunks

@@ -15,4 +15,4 @@ also one that a fault has moved to a thinner path.
 | Only a decaying prior from the plan | At its first refresh, the sampling noise of a steady stream raised its rate by 6% in 1 of 9 runs. That ends a stream on a full trunk. |
 | Admit new viewers with a measured minimum | They would be admitted, and then ended by the first busy scene. They still need the guess, or a stream that conforms. |
 
-Where links can grow, a first stream gets the same descriptors as before, so `simulate` and its bills are unchanged. It does not model the minimum.
+Where links can grow, a first stream gets the same descriptors as before, so `simulate` and its bills are unchanged. It models the minimum only for [leases with a term](bugs/OF6-cold-start-raises-leases.md).
