@@ -8,7 +8,7 @@
 
 1. The forecast extends a growth by 20 s, and the deputies' spare doubles that. A trunk with 94 Mbit/s of traffic had 332 of such headroom, just before the growth ended.
 2. With all viewers present, the guesses alone cost 32% more.
-3. The moves that follow a surge ignored the leases.
+3. New descriptors rearrange the relays, and those moves hold both branches on one trunk.
 
 **Fix.** Only on trunks with a term, because a rise without one is billed for 120 s.
 
@@ -16,7 +16,8 @@
    Cutting the classes in their order instead would give the deputies and bypasses nothing.
 2. If a lease would rise while guesses are adopted, the planner sizes the [minimum descriptors](../minimum-descriptors.md), which decide the lease. It then adopts the largest of 100, 75, 50, 25 and 0% of each guess's excess
    that fits, and tries the whole guess at each full plan. All new streams get one share, because any channel can need a trunk's spare or join headroom. `simulate` now runs the minimum meters if a trunk has a term.
-3. Those moves are checked like the moves of a full plan.
+3. For the moves of surges and full plans, the free part of a lease is its capacity. That alone took the third start below from 1.06, 1.27 and 1.34 to its result.
+   Checking only the trunks that a new tree adds changed nothing.
 
 Never adopting a guess was rejected, because new streams would lose it on half-empty leases too. Ordering for the guesses would cost their 32% permanently.
 
@@ -26,8 +27,8 @@ Leases over the order after 120 s with frames, for three backbones.
 | --- | --- | --- |
 | the audience arrives in 10 s | 1.61, 1.60, 1.82 | 1.02, 1.00, 1.02 |
 | the audience arrives in 120 s | 1.34, 1.25, 1.41 | 1.00, 1.00, 1.00 |
-| all 60 streams start at once, with all viewers present | 1.43, 1.68, 1.83 | AGE0 |
-| its late pairs, of 816 | 75, 85, 62 | LATE0 |
+| all 60 streams start at once, with all viewers present | 1.43, 1.68, 1.83 | 1.03, 1.20, 1.16 |
+| its late pairs, of 816 | 75, 85, 62 | 75, 398, 125 |
 
 A lease without sizes then crept up in every epoch: the growth filled it, the links retained that rate, and retained rate counted as required. It no longer counts.
 

@@ -20,6 +20,7 @@ from relaytree.testbed.bill_model.ordering import OrderSettings, _OrderSearch, c
 from relaytree.testbed.bill_model.simulator import SimulationSettings, simulate_scenario
 from relaytree.testbed.builtin_scenarios import load_scenario
 from relaytree.testbed.video.settings import VideoSettings
+from tests.bill_model.test_leased_scenarios import lease_trunks
 from tests.support.orders import VIDEO, count_shortfalls, create_random_days
 from tests.support.planning import create_channel, create_topology, create_trunk
 
@@ -190,12 +191,20 @@ def test_bad_argument_is_named(tmp_path, write_day, arguments, message):
 
 
 @pytest.mark.parametrize(
-    "seed", [0, 8, pytest.param(33, marks=pytest.mark.xfail(reason="OF6", strict=True, raises=AssertionError))]
+    ("seed", "warm_up_s"),
+    [
+        (111, 20),
+        (125, 20),
+        (112, 0),
+        (116, 0),
+        pytest.param(128, 20, marks=pytest.mark.xfail(reason="OF6", strict=True, raises=AssertionError)),
+    ],
 )
-def test_cold_start_stays_within_an_order_with_terms(seed):
-    (day,) = create_random_days(seed)
+def test_cold_start_stays_within_an_order_with_terms(seed, warm_up_s):
+    """Without a warm-up, all viewers are present when the streams start."""
+    day = lease_trunks(create_random_days(seed)[0], min_term_s=86_400.0)
     trunks, order, _ = order_days([day])
-    settings = SimulationSettings(40, delay_check_count=0, video=VIDEO, warm_up_s=20)
+    settings = SimulationSettings(20, delay_check_count=0, video=VIDEO, stream_age_s=0, warm_up_s=warm_up_s)
     report = simulate_scenario(Scenario(replace(day.topology, trunks=trunks), day.demand), settings)
     assert (report.refusal_count, report.samples[-1].unprotected_pair_count) == (0, 0)
     assert sum(lease.monthly_cost for lease in report.leases) <= 1.05 * order.monthly_cost

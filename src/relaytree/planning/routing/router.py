@@ -169,10 +169,8 @@ class Router:
                 yield
             for batch in self._editor.iterate_batches(step_channels):
                 trees = self._improve_trees(batch, move_cost, start_count)
-                if self._network.tariffs.has_terms:
-                    rows = find_raising_moves(self._network, graph, batch, trees)
-                    trees[rows] = batch.trees[rows]
-                self._editor.apply_trees(batch.channels, trees, move_cost=move_cost)
+                with self._editor.limit_to_leases(batch.channels):
+                    self._editor.apply_trees(batch.channels, trees, move_cost=move_cost)
                 self._solved_site_counts[batch.channels] = batch.is_terminal.sum(axis=1)
             self.is_surging[step_channels] = False
 
@@ -266,9 +264,14 @@ class Router:
                 self._reject_moves_to_full_trunks(batch, trees)
                 # These moves are reported with the full plan, even if an urgent epoch carries them.
                 old_counts = editor.moved_count, editor.moved_trunk_count
-                result = editor.apply_trees(
-                    batch.channels, trees, move_cost=move_cost, max_moved_count=limit, max_moved_trunk_count=trunk_limit
-                )
+                with editor.limit_to_leases(batch.channels):
+                    result = editor.apply_trees(
+                        batch.channels,
+                        trees,
+                        move_cost=move_cost,
+                        max_moved_count=limit,
+                        max_moved_trunk_count=trunk_limit,
+                    )
                 editor.moved_count, editor.moved_trunk_count = old_counts
                 moved_counts += (result["moved_count"], result["moved_trunk_count"])
                 visited_count += len(batch.channels) * (result["rejected_count"] == 0)

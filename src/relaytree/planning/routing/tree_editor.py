@@ -2,6 +2,7 @@
 
 import math
 from collections.abc import Callable, Iterator
+from contextlib import contextmanager
 from typing import Any, NamedTuple
 
 import numpy as np
@@ -250,6 +251,20 @@ class TreeEditor:
             self._network.reserve_overlaps(int(state.channels["branch_count"][channels].sum()))
             arguments = channels.astype(np.int32), added_channels.astype(np.int32), self.now_s + _WIDENING_DURATION_S
             widen_paths(self._network.state, *arguments, _MAX_WIDENED_UTILIZATION)
+
+    @contextmanager
+    def limit_to_leases(self, channels: NDArray[Any]) -> Iterator[None]:
+        """Within the block, optional moves of `channels` and their overlaps must fit the leases that have a term."""
+        network = self._network
+        if not network.tariffs.has_terms:
+            yield
+            return
+        capacities_kbps = network.trunks["capacity_kbps"].copy()
+        max_kbps = np.ceil(network.trunks["used_kbps"] + self._graph.estimate_free_lease_kbps().clip(0))
+        network.trunks["capacity_kbps"] = capacities_kbps.clip(max=np.where(network.tariffs.terms_s, max_kbps, np.inf))
+        yield
+        network.trunks["capacity_kbps"] = capacities_kbps
+        self.admit_channels(channels[network.state.channels["unserved_count"][channels] > 0])
 
     def remove_widenings(self, estimate_required_kbps: Callable[[], Floats]) -> None:
         """End the headroom of `widen_blocked_paths` on each trunk whose lease would rise; it is too brief for that."""
