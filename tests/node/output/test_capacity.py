@@ -16,7 +16,7 @@ from relaytree.node.core.streams.viewer import Viewer
 from relaytree.node.output import capacity
 from relaytree.node.workers import load
 from relaytree.node.workers.connection import Connection
-from relaytree.node.workers.messages import Report
+from relaytree.node.workers.messages import Congestion, Report
 from relaytree.node.workers.pool import WorkerPool
 from relaytree.runtime import limits
 from tests.support.edges import LiveEdge, read_frames, serve_live_edge
@@ -73,6 +73,7 @@ async def test_viewers_are_refused_near_the_memory_limit_of_the_control_group(mo
 def record_reports(worker_load: load.WorkerLoad, busy_share: float, lags_s: list[float]) -> None:
     for lag_s in lags_s:
         fields = dict.fromkeys(Report.__struct_fields__, 0) | {"delay_frame_counts": [], "live_share": 1}
+        fields["congestion"] = Congestion()
         worker_load.record_report(Report(**fields | {"busy_share": busy_share, "min_lag_s": lag_s}))
 
 

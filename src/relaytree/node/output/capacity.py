@@ -9,6 +9,7 @@ which paces the starts of a burst.
 """
 
 import asyncio
+import copy
 import heapq
 import math
 import time
@@ -23,7 +24,9 @@ from relaytree.node.core.streams.rate_meter import RateMeter
 from relaytree.node.core.streams.viewer import Viewer
 from relaytree.node.output.rate_excess import RateExcess
 from relaytree.node.timing import AVOIDANCE_DURATION_S, CHECK_INTERVAL_S, RECOVERY_BOUND_S
-from relaytree.node.workers.load import WorkerLoad, compute_load
+from relaytree.node.workers.bursts import compute_keyframe_bytes
+from relaytree.node.workers.congestion import FULL_CONGESTED_SHARE, OVERLOADED_CONGESTED_SHARE
+from relaytree.node.workers.load import MAX_BURST_DURATION_S, WorkerLoad, compute_load
 from relaytree.node.workers.pool import WorkerPool
 from relaytree.runtime.limits import read_available_memory_bytes
 
@@ -36,9 +39,6 @@ MIN_AVAILABLE_MEMORY_BYTES = 64 << 20
 # Reading the available memory costs more than the rest of a report, so it waits for as long as a fast leak would take.
 _MIN_MEMORY_CHECK_INTERVAL_S, _MAX_MEMORY_CHECK_INTERVAL_S = 0.25, 10.0
 _MAX_MEMORY_GROWTH_BYTES_PER_S = 4 << 30
-# A viewer's own network congests only its socket. Above these shares of the streams, the cause is the edge's network.
-_FULL_CONGESTED_SHARE = 0.3
-_OVERLOADED_CONGESTED_SHARE = 0.5
 _NEW_STREAM_AGE_S = AVOIDANCE_DURATION_S
 _SHED_SHARE = 0.1  # Of the streams, per step.
 _NETWORK_SHED_INTERVAL_S = 0.15
@@ -61,9 +61,11 @@ class Allocation:
     worker_load: WorkerLoad
     load: float
     rate_mbps: float
+    keyframe_bytes: int
     time_s: float  # Of the request.
     is_streaming: bool = False
     is_start_expected: bool = True  # Constant while the allocation is held.
+    connection_id: int | None = None  # An HLS session has none.
 
 
 @dataclass(order=True, slots=True)
@@ -96,7 +98,8 @@ class ViewerCapacity:
         self._connection_refusal_count, self._connection_refusal_time_s = 0, -math.inf
         self._count_priorities()
         pool.handle_reports = self._shed_overload
-        plan.directory_callbacks.append(self._count_priorities)
+        self._update_max_keyframe_size()
+        plan.directory_callbacks.extend((self._count_priorities, self._update_max_keyframe_size))
         plan.descriptor_callbacks.append(self._update_costs)
 
     def create_allocation(self, viewer: Viewer, channel: int, worker_load: WorkerLoad, time_s: float) -> Allocation:
@@ -167,7 +170,7 @@ class ViewerCapacity:
         return {priority: round(rate_kbps, 0) for priority, rate_kbps in rates_kbps.items()}
 
     def _find_channel_refusal(self, channel: int) -> Refusal | None:
-        _, rate_mbps = self._compute_costs(channel)
+        _, rate_mbps, _ = self._compute_costs(channel)
         return self._find_full_cpu_reason(*self._sum_loads()) or self._find_shared_refusal(rate_mbps, channel)
 
     def get_free_share(self) -> float:
@@ -191,7 +194,7 @@ class ViewerCapacity:
     def add_reservation(self, channel: int) -> bool:
         """Count one viewer of `channel` as waiting for its start, if it fits. That diverts only steered requests."""
         self._update_rates()
-        _, rate_mbps = self._compute_costs(channel)
+        _, rate_mbps, _ = self._compute_costs(channel)
         if self._find_shared_refusal(self._compute_expected_mbps() + rate_mbps, channel) is not None:
             return False
         self._reservations.append((time.monotonic() + _RESERVATION_DURATION_S, rate_mbps))
@@ -200,7 +203,7 @@ class ViewerCapacity:
 
     def remove_reservation(self, channel: int) -> None:
         """Remove the oldest reservation for the rate of `channel`, if there is one."""
-        _, rate_mbps = self._compute_costs(channel)
+        _, rate_mbps, _ = self._compute_costs(channel)
         if (reservation := next((each for each in self._reservations if each[1] == rate_mbps), None)) is not None:
             self._reservations.remove(reservation)
             self._reserved_mbps = round(self._reserved_mbps - rate_mbps, 9)
@@ -242,23 +245,33 @@ class ViewerCapacity:
         self._priority_counts = Counter(map(self._get_priority, self._channel_allocations))
         self._max_priority = max((channel.priority for channel in self._plan.directory.channels), default=0)
 
+    def _update_max_keyframe_size(self) -> None:
+        sizes_bytes = (channel.keyframe_size_bytes for channel in self._plan.directory.channels)
+        self._pool.max_keyframe_bytes = max(sizes_bytes, default=0.0)
+
     def _select_displaced(self, allocation: Allocation) -> list[Allocation]:
         """Return the first streams of lower priorities that cost as much as `allocation`, or none if all cost less."""
         priority, worker_load = self._get_priority(allocation.channel), allocation.worker_load
         if not any(count and other < priority for other, count in self._priority_counts.items()):
             return []
         is_cpu_full = worker_load.admitted_load + allocation.load > worker_load.estimate_capacity()
+        is_burst_full = allocation not in self._allocations and self._find_burst_refusal(allocation) is not None
+        bursts = copy.deepcopy(worker_load.bursts) if is_burst_full else None
         candidates = [
             other
             for channel, allocations in self._channel_allocations.items()
-            if self._get_priority(channel) < priority
+            if self._get_priority(channel) < priority and (bursts is None or bursts.is_significant(channel))
             for other in allocations
-            if other.is_streaming and (other.worker_load is worker_load or not is_cpu_full)
+            if other.is_streaming and (other.worker_load is worker_load or not (is_cpu_full or is_burst_full))
         ]
         rate_mbps, load = allocation.rate_mbps, allocation.load * is_cpu_full
         for count, other in enumerate(self._sort_streams(candidates, time.monotonic()) if candidates else (), 1):
             rate_mbps, load = round(rate_mbps - other.rate_mbps, 9), load - other.load
-            if rate_mbps <= 0 and load <= 0:
+            if bursts is not None:
+                bursts.add_bytes(other.channel, -other.keyframe_bytes)
+                burst_bytes = bursts.project_total_bytes(allocation.channel, allocation.keyframe_bytes)
+                is_burst_full = worker_load.estimate_burst_duration_s(burst_bytes) > MAX_BURST_DURATION_S
+            if rate_mbps <= 0 and load <= 0 and not is_burst_full:
                 return candidates[:count]
         return []
 
@@ -285,7 +298,7 @@ class ViewerCapacity:
 
     def _add_allocation(self, allocation: Allocation) -> None:
         self._update_rates()
-        allocation.load, allocation.rate_mbps = self._compute_costs(allocation.channel)
+        allocation.load, allocation.rate_mbps, allocation.keyframe_bytes = self._compute_costs(allocation.channel)
         self._allocations[allocation] = None
         if (channel := allocation.channel) not in self._channel_allocations:
             self._channel_allocations[channel] = set()
@@ -298,6 +311,7 @@ class ViewerCapacity:
         """Add `allocation` to the sums, or subtract it. Rates are rounded so that no error accumulates."""
         allocation.worker_load.admitted_load += sign * allocation.load
         allocation.worker_load.admitted_count += sign
+        allocation.worker_load.bursts.add_bytes(allocation.channel, sign * allocation.keyframe_bytes)
         if allocation.is_streaming:
             allocation.worker_load.streaming_load += sign * allocation.load
             self.admitted_mbps = round(self.admitted_mbps + sign * allocation.rate_mbps, 9)
@@ -305,21 +319,22 @@ class ViewerCapacity:
         elif allocation.is_start_expected:
             self._pending_mbps = round(self._pending_mbps + sign * allocation.rate_mbps, 9)
 
-    def _compute_costs(self, channel: int) -> tuple[float, float]:
-        """Return the `load` and the `rate_mbps` of a viewer of `channel`."""
+    def _compute_costs(self, channel: int) -> tuple[float, float, int]:
+        """Return the `load`, the `rate_mbps` and the `keyframe_bytes` of a viewer of `channel`."""
         if channel >= len(self._plan.directory.channels):  # The index is stale, so its viewers are being ended.
-            return 0.0, 0.0
-        rate_kbps = self._plan.get_descriptor(channel).mean_kbps
-        return compute_load(rate_kbps, self._plan.directory.channels[channel].fps), rate_kbps / 1000
+            return 0.0, 0.0, 0
+        descriptor = self._plan.get_descriptor(channel)
+        load = compute_load(descriptor.mean_kbps, self._plan.directory.channels[channel].fps)
+        return load, descriptor.mean_kbps / 1000, compute_keyframe_bytes(descriptor)
 
     def _update_costs(self, channels: Collection[int]) -> None:
         """Follow the adopted epoch's rates. A channel's allocations have the same costs."""
         for channel in filter(self._channel_allocations.__contains__, channels):
             allocations, costs = self._channel_allocations[channel], self._compute_costs(channel)
             sample = next(iter(allocations))
-            for allocation in allocations if costs != (sample.load, sample.rate_mbps) else ():
+            for allocation in allocations if costs != (sample.load, sample.rate_mbps, sample.keyframe_bytes) else ():
                 self._count_allocation(allocation, -1)
-                allocation.load, allocation.rate_mbps = costs
+                allocation.load, allocation.rate_mbps, allocation.keyframe_bytes = costs
                 self._count_allocation(allocation, 1)
             self._excess.set_planned_rate(channel, sample.rate_mbps)
 
@@ -351,7 +366,19 @@ class ViewerCapacity:
         load, capacity = worker_load.admitted_load + allocation.load, worker_load.estimate_capacity()
         if load > capacity and worker_load.admitted_count:
             return self._describe_full_cpu(load, capacity)
-        return self._find_shared_refusal(allocation.rate_mbps, allocation.channel)
+        refusal = self._find_burst_refusal(allocation)
+        return refusal or self._find_shared_refusal(allocation.rate_mbps, allocation.channel)
+
+    def _find_burst_refusal(self, allocation: Allocation) -> Refusal | None:
+        """It applies only to a viewer that would prolong the burst, and never to a worker's first one."""
+        worker_load, bursts = allocation.worker_load, allocation.worker_load.bursts
+        burst_bytes = bursts.project_total_bytes(allocation.channel, allocation.keyframe_bytes)
+        duration_s = worker_load.estimate_burst_duration_s(burst_bytes)
+        if duration_s <= MAX_BURST_DURATION_S or not bursts.is_significant(allocation.channel):
+            return None
+        values = f"{math.ceil(1000 * duration_s)} ms required, {1000 * MAX_BURST_DURATION_S:.0f} ms available"
+        resource = f"CPU of a viewer worker of {self._plan.name} for keyframes of {allocation.keyframe_bytes} bytes"
+        return Refusal("capacity", f"{resource}: {values}")
 
     def _find_full_cpu_reason(self, load: float, capacity: float) -> Refusal | None:
         required_load = load + load / max(len(self._allocations), 1)
@@ -371,7 +398,7 @@ class ViewerCapacity:
         return self._plan.directory.nodes[self._plan.index].viewer_limit_mbps
 
     def _compute_network_limit_mbps(self) -> float:
-        if self._pool.congested_share > _FULL_CONGESTED_SHARE and self._allocations:
+        if self._pool.congested_share > FULL_CONGESTED_SHARE and self._allocations:
             return self.admitted_mbps
         age_s = time.monotonic() - self._network_overload_time_s
         if math.isinf(age_s):
@@ -416,12 +443,17 @@ class ViewerCapacity:
             if worker.load.take_overload():
                 lag = f"output is {worker.load.lag_s * 1000:.0f} ms late with {worker.load.admitted_count} viewers"
                 refusal = Refusal("capacity", f"CPU of a viewer worker of {self._plan.name}: {lag}")
-                allocations = [each for each in self._allocations if each.worker_load is worker.load]
+                allocations = self._list_lag_sources(worker.load)
                 self._end_streams(allocations, len(allocations), refusal, now_s)
-        is_congested = self._pool.congested_share > _OVERLOADED_CONGESTED_SHARE
+        is_congested = self._pool.congested_share > OVERLOADED_CONGESTED_SHARE
         if is_congested and now_s > self._network_overload_time_s + _NETWORK_SHED_INTERVAL_S:
             # Viewers can cause congestion, so it ends no older stream. One that falls behind ends as a slow viewer.
-            new_allocations = [each for each in self._allocations if each.time_s > now_s - _NEW_STREAM_AGE_S]
+            backlogged_ids = {None, *self._pool.collect_backlogged_ids()}
+            new_allocations = [
+                each
+                for each in self._allocations
+                if each.time_s > now_s - _NEW_STREAM_AGE_S and each.connection_id in backlogged_ids
+            ]
             if new_allocations:
                 rate_mbps = self.admitted_mbps
                 refusal = self._describe_full_rate("congested viewer network", rate_mbps, rate_mbps * (1 - _SHED_SHARE))
@@ -429,6 +461,16 @@ class ViewerCapacity:
                 if now_s > self._network_overload_time_s + RECOVERY_BOUND_S:
                     self._overloaded_mbps = rate_mbps
                 self._relieved_mbps, self._network_overload_time_s = self.admitted_mbps, now_s
+
+    def _list_lag_sources(self, worker_load: WorkerLoad) -> list[Allocation]:
+        """If keyframes explain the lag, return only their channels' allocations and those of lower priorities."""
+        bursts, get_priority = worker_load.bursts, self._get_priority
+        allocations = [each for each in self._allocations if each.worker_load is worker_load]
+        channels = set(filter(bursts.is_significant, bursts.channel_bytes))
+        if not channels or worker_load.estimate_burst_duration_s(bursts.total_bytes) <= MAX_BURST_DURATION_S:
+            return allocations
+        priority = max(map(get_priority, channels))
+        return [each for each in allocations if each.channel in channels or get_priority(each.channel) < priority]
 
     def _end_streams(self, candidates: list[Allocation], stream_count: int, refusal: Refusal, now_s: float) -> None:
         """End `_SHED_SHARE` of `stream_count` streams."""

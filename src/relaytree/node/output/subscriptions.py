@@ -245,7 +245,7 @@ class SubscriptionService:
         assert isinstance(sink, RecordResponse)
         request_time_s = protocol.get_arrival_time_s() if steering is None else steering.start_time_s
         allocation = self.capacity.create_allocation(viewer, channel, protocol.transport.worker.load, request_time_s)
-        allocation.is_start_expected = not feed.is_unavailable
+        allocation.is_start_expected, allocation.connection_id = not feed.is_unavailable, sink.connection_id
         release_viewer = partial(self._release_viewer, subscription_id, allocation)
         try:
             # The audience that waits for a publisher must not fill the edge.

@@ -90,6 +90,7 @@ class WorkerHandle:
         self.new_transports: dict[WorkerTransport, None] = {}  # Without a complete request so far, oldest first.
         self.report_number = report_number  # Of the latest report.
         self.late_channels: dict[int, messages.LateChannel] = {}  # Of the latest report.
+        self.congestion = messages.Congestion()  # Likewise.
         self.has_reported = self.has_sent_events = False
         self.idle_report_count = 0
         self.certificate_pem: bytes | None = None

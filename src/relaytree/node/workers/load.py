@@ -8,6 +8,7 @@ import math
 from relaytree.model.delay_histogram import compute_percentile_ms
 from relaytree.model.topology import DEFAULT_DELAY_BOUND_MS
 from relaytree.node.timing import MAX_ADMISSION_LAG_S, MAX_LAG_S
+from relaytree.node.workers.bursts import Bursts
 from relaytree.node.workers.messages import Report
 from relaytree.node.workers.output import LOAD_SMOOTHING_WEIGHT, MAX_BATCHING_S
 
@@ -24,6 +25,10 @@ _MAX_COST_DECREASE = 0.003
 _OVERLOAD_REPORT_COUNT = 3
 _START_COST_RATIO = 4  # Of the first second of a connection, with its handshake and cached frames, to a later one.
 _NEARLY_FULL_SHARE = 0.7
+# All streams of a worker wait while it writes a burst. Above the target, another core is used if there is one.
+MAX_BURST_DURATION_S, TARGET_BURST_DURATION_S = DEFAULT_DELAY_BOUND_MS / 2000, MAX_LAG_S / 2
+_BYTES_PER_UNIT = 800_000  # A burst of this size costs as much CPU time as one unit of load in a second.
+_MEAN_COST_WEIGHT = 0.03  # Of each report. The mean spans a keyframe interval.
 
 
 def compute_load(rate_kbps: float, fps: float) -> float:
@@ -35,11 +40,12 @@ class WorkerLoad:
         self.admitted_load = 0.0
         self.admitted_count = 0
         self.streaming_load = 0.0
+        self.bursts = Bursts()  # Of `admitted_load`.
         self.waiting_session_count = 0  # They are in `streaming_load`, but fetch nothing before their first playlist.
         self.max_busy_share = MAX_BUSY_SHARE
         self.busy_share = self.batching_s = self.lag_s = 0.0
         self._smoothed_load = 0.0
-        self._cost = _INITIAL_COST
+        self._cost = self._mean_cost = _INITIAL_COST
         self._late_report_count = 0
         self._is_lagging = self._has_waiting_starts = self._has_backlog = False
 
@@ -50,10 +56,11 @@ class WorkerLoad:
         self._smoothed_load += LOAD_SMOOTHING_WEIGHT * (live_share * self.streaming_load - self._smoothed_load)
         self._is_lagging = report.min_lag_s > MAX_ADMISSION_LAG_S
         self._has_waiting_starts = report.start_lag_s > MAX_LAG_S
-        self._has_backlog = bool(report.congested_count or report.late_channels) or report.live_share < 1
+        self._has_backlog = bool(report.congestion.congested_ids or report.late_channels) or report.live_share < 1
         weight = self._smoothed_load + _INITIAL_COST_WEIGHT
         min_cost = (1 - _MAX_COST_DECREASE) * self._cost if report.busy_share > 0.8 * MAX_BUSY_SHARE else 0.0
         self._cost = max((report.busy_share + _INITIAL_COST * _INITIAL_COST_WEIGHT) / weight, min_cost)
+        self._mean_cost += _MEAN_COST_WEIGHT * (self._cost - self._mean_cost)
         # Lag is tolerated while the frames are on time, but only up to a limit, because the wall clocks may be wrong.
         is_near_bound = (compute_percentile_ms(report.delay_frame_counts, 99) or 0) > 0.75 * DEFAULT_DELAY_BOUND_MS
         is_late = report.min_lag_s > (MAX_LAG_S if is_near_bound else 2 * MAX_LAG_S)
@@ -65,6 +72,9 @@ class WorkerLoad:
         batching_gain = (1 - _BATCHED_COST_RATIO) * (1 - self.batching_s / MAX_BATCHING_S)
         capacity = self.max_busy_share / (self._cost * (1 - batching_gain))
         return max(min(capacity, self.admitted_load if self._is_lagging else math.inf), MIN_CAPACITY)
+
+    def estimate_burst_duration_s(self, size_bytes: float) -> float:
+        return self._mean_cost * size_bytes / _BYTES_PER_UNIT
 
     def is_awaiting_measurement(self) -> bool:
         """Return whether the load that no report covers yet would fill the worker at twice its estimated cost.
@@ -78,11 +88,16 @@ class WorkerLoad:
         """Return the load if each connection without a stream requested one."""
         return self.admitted_load + connection_count - self.admitted_count
 
-    def rank_for_connection(self, connection_count: int) -> tuple[float, float]:
-        """Return a sort key. Until a worker is nearly full, its new connections count most in it."""
+    def rank_for_connection(self, connection_count: int, pending_count: int) -> tuple[float, float]:
+        """Return a sort key. Until a worker is nearly full, its new connections count most in it.
+
+        `pending_count` of the connections are expected to request the channels of the present viewers.
+        """
         share = self.project_load(connection_count) / self.estimate_capacity()
+        burst_bytes = self.bursts.total_bytes * (1 + pending_count / max(self.admitted_count, 1))
+        burst_share = self.estimate_burst_duration_s(burst_bytes) / MAX_BURST_DURATION_S
         start_load = _START_COST_RATIO * (connection_count - self.admitted_count)
-        return max(share, _NEARLY_FULL_SHARE), self.admitted_load + start_load
+        return max(share, burst_share, _NEARLY_FULL_SHARE), self.admitted_load + start_load
 
     def is_below_target(self, connection_count: int) -> bool:
         return self.project_load(connection_count) < min(_TARGET_BUSY_SHARE / self._cost, self.estimate_capacity())

@@ -112,6 +112,14 @@ class LateChannel(msgspec.Struct, array_like=True, gc=False):
     start_time_s: float  # The earliest of the streams that are late now, or infinity.
 
 
+class Congestion(msgspec.Struct, array_like=True, gc=False):
+    """The lists have connection ids. They are complete unless a sample has shown little congestion."""
+
+    stream_count: int = 0
+    congested_ids: list[int] = []  # Their live output waits for the network.
+    starting_ids: list[int] = []  # Their cached frames have not all been written.
+
+
 class Report(_Message):
     """What happened since the previous report. Of earlier records, the worker still refers only to recent ones."""
 
@@ -122,8 +130,7 @@ class Report(_Message):
     min_lag_s: float  # The shortest time for which due output waited.
     start_lag_s: float  # For how long the next stream's cached frames have waited for their turn.
     live_share: float  # Of the streams: those that are neither starting nor blocked, and so cause `busy_share`.
-    sampled_count: int  # Of streams' sockets.
-    congested_count: int
+    congestion: Congestion
     sent_bytes: int
     delay_frame_counts: list[int]
     delay_sum_s: float

@@ -17,7 +17,7 @@ from relaytree.node.io.record_kernels import MAX_SEGMENT_BYTES
 from relaytree.node.timing import GAP_TIMEOUT_S, HEARTBEAT_INTERVAL_S, RECOVERY_BOUND_S
 from relaytree.node.workers.connection import Chunk, Connection, Segment, split_segments
 from relaytree.node.workers.lateness import OutputLateness
-from relaytree.node.workers.messages import CommandBatch, Report
+from relaytree.node.workers.messages import CommandBatch, Congestion, Report
 from relaytree.node.workers.stream_groups import StreamGroups
 
 MAX_BATCHING_S = 0.07
@@ -152,7 +152,7 @@ class OutputScheduler:
         elif self._round_time_s < self._timer_time_s:
             self._set_timer(self._round_time_s)
 
-    def create_report(self, number: int, live_share: float, sampled_count: int, congested_count: int) -> Report:
+    def create_report(self, number: int, live_share: float, congestion: Congestion) -> Report:
         now_s = time.monotonic()
         # A process that has just started answers several requests at once.
         busy_share = min(self._busy_duration_s / max(now_s - self._report_time_s, HEARTBEAT_INTERVAL_S), 1)
@@ -170,8 +170,7 @@ class OutputScheduler:
             min_lag_s=0.0 if math.isinf(min_lag_s) else min_lag_s,
             start_lag_s=now_s - self._starting_streams[0][0] if self._starting_streams else 0.0,
             live_share=live_share,
-            sampled_count=sampled_count,
-            congested_count=congested_count,
+            congestion=congestion,
             sent_bytes=self._sent_bytes + steady_bytes,
             delay_frame_counts=delay_frame_counts,
             delay_sum_s=delay_sum_s,

@@ -19,9 +19,10 @@ from relaytree.node.io.connections import TCP_NOTSENT_LOWAT
 from relaytree.node.io.frame_store import FrameStore
 from relaytree.node.io.message_pipe import encode_message
 from relaytree.node.workers import hls_messages, messages
+from relaytree.node.workers.congestion import compute_congested_share
 from relaytree.node.workers.frame_router import FrameRouter
 from relaytree.node.workers.handle import LocalWorker, ProcessQueue, WorkerHandle, WorkerProcess, WorkerTransport
-from relaytree.node.workers.load import MAX_BUSY_SHARE, MIN_CAPACITY
+from relaytree.node.workers.load import MAX_BUSY_SHARE, MIN_CAPACITY, TARGET_BURST_DURATION_S
 from relaytree.node.workers.output import LOAD_SMOOTHING_WEIGHT
 from relaytree.node.workers.request_queue import EVENT_DURATION_S, RequestQueue
 from relaytree.node.workers.worker import MAX_UNSENT_KERNEL_BYTES
@@ -57,6 +58,10 @@ _CLIENT_CREDIT_COUNT = 512  # At first, a proxy may have this many connections t
 _logger = structlog.get_logger()
 
 
+def _get_host(transport: WorkerTransport) -> str:
+    return str(transport.get_extra_info("peername")[0])
+
+
 class WorkerPool:
     """`handle_reports` is called after each round of reports, while the pool has connections."""
 
@@ -74,7 +79,7 @@ class WorkerPool:
         self.failure_count = self.sent_bytes = 0
         self.delay_frame_counts, self.delay_sum_s = [0] * DELAY_BUCKET_COUNT, 0.0
         self.congested_share = 0.0  # Of the streams, smoothed.
-        self._sampled_count = self._congested_count = 0
+        self.max_keyframe_bytes = 0.0  # Of the declared channels. A new connection may request any of them.
         self._loop = asyncio.get_running_loop()
         self._store: FrameStore | None = None
         self._checked_pem: bytes | None = None
@@ -128,6 +133,11 @@ class WorkerPool:
 
     def list_workers(self) -> list[WorkerHandle]:
         return [self.local_worker, *self.processes]
+
+    def collect_backlogged_ids(self) -> set[int]:
+        """Return the connection ids of the streams whose live or cached frames wait. See `messages.Congestion`."""
+        congestions = (worker.congestion for worker in self.list_workers())
+        return {connection_id for each in congestions for connection_id in (*each.congested_ids, *each.starting_ids)}
 
     def get_connection_share(self) -> float:
         """Return the share of the connection limit that is in use."""
@@ -241,7 +251,8 @@ class WorkerPool:
             max_new_count = _MAX_HANDSHAKE_COUNT
         if (is_relay_busy := self._relay_share > _BUSY_RELAY_SHARE) or self.processes:
             max_local_load = 0 if is_relay_busy and self.processes else min(max_local_load, _BUSY_RELAY_LOCAL_LOAD)
-        if local_worker.load.project_load(len(local_worker.transports)) < max_local_load:
+        local_load = local_worker.load.project_load(len(local_worker.transports))
+        if local_load < max_local_load and self._is_burst_below_target(local_worker):
             return local_worker
         processes = [process for process in self.processes if not process.child.is_blocked]
         # A further start would wait for the same disk.
@@ -250,7 +261,8 @@ class WorkerPool:
             processes = [process for process in processes if process.has_reported]
             self._restart_time_s = time.monotonic() + RESTART_DELAY_S
         for process in processes:
-            if len(process.new_transports) < max_new_count and process.load.is_below_target(len(process.transports)):
+            is_below_target = process.load.is_below_target(len(process.transports))
+            if len(process.new_transports) < max_new_count and is_below_target and self._is_burst_below_target(process):
                 return process
         if len(self.processes) < self.max_process_count and time.monotonic() >= self._restart_time_s:
             try:
@@ -259,7 +271,17 @@ class WorkerPool:
                 _logger.error("viewer_worker_not_started", error=str(error))
                 self._restart_time_s = time.monotonic() + RESTART_DELAY_S
         workers: list[WorkerHandle] = [*processes] or [local_worker]
-        return min(workers, key=lambda each: each.load.rank_for_connection(len(each.transports)))
+        return min(
+            workers, key=lambda each: each.load.rank_for_connection(len(each.transports), self._count_pending(each))
+        )
+
+    def _count_pending(self, worker: WorkerHandle) -> int:
+        """Return an upper bound on the connections of `worker` whose first request is still to be decided."""
+        return max(min(len(worker.transports) - worker.load.admitted_count, len(self._unauthenticated_transports)), 0)
+
+    def _is_burst_below_target(self, worker: WorkerHandle) -> bool:
+        size_bytes = worker.load.bursts.total_bytes + self._count_pending(worker) * self.max_keyframe_bytes
+        return worker.load.estimate_burst_duration_s(size_bytes) < TARGET_BURST_DURATION_S
 
     def _start_process(self) -> WorkerProcess:
         if self._store is None:
@@ -396,6 +418,7 @@ class WorkerPool:
 
     def _record_report(self, worker: WorkerHandle, report: messages.Report) -> None:
         worker.report_number, worker.late_channels = report.number, report.late_channels
+        worker.congestion = report.congestion
         # After a long start, the first reports answer old requests.
         age_s = (self._report_number - report.number) * REPORT_INTERVAL_S
         if not worker.has_reported and age_s < SILENCE_TIMEOUT_S / 2:
@@ -409,8 +432,6 @@ class WorkerPool:
         self.sent_bytes += report.sent_bytes
         self.delay_frame_counts = add_histograms(self.delay_frame_counts, report.delay_frame_counts)
         self.delay_sum_s += report.delay_sum_s
-        self._sampled_count += report.sampled_count
-        self._congested_count += report.congested_count
 
     def _request_reports(self) -> None:
         now_s = time.monotonic()
@@ -473,9 +494,17 @@ class WorkerPool:
         self._relay_share += LOAD_SMOOTHING_WEIGHT * (relay_share - self._relay_share)
         self._report_time_s, self._cpu_time_s = now_s, cpu_time_s
         local_load.max_busy_share = MAX_BUSY_SHARE - self._relay_share
-        congested_share = self._congested_count / max(self._sampled_count, 1)
-        self.congested_share = (self.congested_share + congested_share) / 2
-        self._sampled_count = self._congested_count = 0
+        self.congested_share = (self.congested_share + self._compute_congested_share()) / 2
+
+    def _compute_congested_share(self) -> float:
+        congestions, transports = [worker.congestion for worker in self.list_workers()], self._transports
+        congested_ids = (connection_id for each in congestions for connection_id in each.congested_ids)
+        hosts = [_get_host(transports[connection_id]) for connection_id in congested_ids if connection_id in transports]
+        return compute_congested_share(hosts, sum(each.stream_count for each in congestions), self._count_streams)
+
+    def _count_streams(self, host: str) -> int:
+        streams = (each for each in self._transports.values() if each.handle_stream_failure is not None)
+        return sum(_get_host(stream) == host for stream in streams)
 
     def _supervise_processes(self) -> None:
         for process in list(self.processes):

@@ -28,8 +28,8 @@ if TYPE_CHECKING:
 # Keeps a stalled viewer's backlog in the process, where it is measured and shared, instead of in the kernel.
 MAX_UNSENT_KERNEL_BYTES = 128 << 10
 _SAMPLED_SOCKET_COUNT = 16  # Per report.
+_MAX_CONGESTED_SAMPLE_COUNT = 2  # With more, all sockets are read, because the sample's error would decide admission.
 MAX_UNREAD_RESPONSE_BYTES = 256 << 20  # Of the relay process's responses that wait for their clients to read.
-MIN_SAMPLED_STREAM_COUNT = 32  # Fewer streams say little about the edge's own network.
 
 
 class Worker:
@@ -186,8 +186,7 @@ class Worker:
 
     def _send_report(self, number: int) -> None:
         streams = list(self._streams.values())
-        samples = random.sample(streams, _SAMPLED_SOCKET_COUNT) if len(streams) >= MIN_SAMPLED_STREAM_COUNT else []
-        congested_count = sum(map(_is_congested, samples))
+        congestion = _measure_congestion(streams)
         blocked_streams = [stream for stream in streams if stream.is_blocked]
         live_share = 1 - len(blocked_streams) / max(len(streams), 1)
         for stream in streams:
@@ -198,7 +197,7 @@ class Worker:
         for stream, refusal in list_slow_streams(blocked_streams, time.monotonic()):
             self._fail_stream(stream, refusal)
         self._cached_chunks.clear()
-        self._add_event(self._scheduler.create_report(number, live_share, len(samples), congested_count))
+        self._add_event(self._scheduler.create_report(number, live_share, congestion))
 
     def _read_connection(self, connection: Connection) -> None:
         read_time_s, start_time_s = time.monotonic(), 0.0 if self._record_read is None else time.thread_time()
@@ -242,6 +241,14 @@ class Worker:
         events, self._events, self._is_flush_pending = self._events, [], False
         if events:
             self._send_events(events)
+
+
+def _measure_congestion(streams: list[Connection]) -> messages.Congestion:
+    samples = random.sample(streams, _SAMPLED_SOCKET_COUNT) if len(streams) > _SAMPLED_SOCKET_COUNT else streams
+    congested_ids = [stream.id for stream in samples if _is_congested(stream)]
+    if len(congested_ids) > _MAX_CONGESTED_SAMPLE_COUNT and samples is not streams:
+        samples, congested_ids = streams, [stream.id for stream in streams if _is_congested(stream)]
+    return messages.Congestion(len(streams), congested_ids, [stream.id for stream in samples if stream.is_starting])
 
 
 def _is_congested(stream: Connection) -> bool:

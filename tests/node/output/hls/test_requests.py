@@ -19,7 +19,7 @@ from relaytree.node.output.hls import budgets, channel_list, part_subscriptions,
 from relaytree.node.workers import hls_cache, hls_messages, pool
 from relaytree.node.workers.hls_cache import HlsCache
 from relaytree.node.workers.load import WorkerLoad
-from relaytree.node.workers.messages import Report
+from relaytree.node.workers.messages import Congestion, Report
 from relaytree.runtime.config import hash_token
 from relaytree.runtime.https_certificate import ServerCertificate
 from relaytree.runtime.tls import create_http_client_context
@@ -339,7 +339,7 @@ def test_sessions_that_wait_for_their_first_playlist_do_not_lower_the_estimated_
     load = WorkerLoad()
     load.admitted_load = load.streaming_load = load.admitted_count = load.waiting_session_count = 700
     for number in range(50):
-        load.record_report(Report(number, 0.0, 0.0, 0.0, 0.0, 0.0, 1.0, 0, 0, 0, [], 0.0))
+        load.record_report(Report(number, 0.0, 0.0, 0.0, 0.0, 0.0, 1.0, Congestion(), 0, [], 0.0))
     assert not load.is_below_target(700)
 
 
