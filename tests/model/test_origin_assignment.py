@@ -77,3 +77,9 @@ def test_switchover_ends_only_with_the_final_sequence_or_a_fault(main, backup, e
 )
 def test_replaced_origin_stays_active_while_it_has_the_only_publisher(main, former, expected):
     assert select_from_states(OriginAssignment(FORMER), main, SILENT, former) == expected
+
+
+@pytest.mark.parametrize("current", [SWITCHOVER, COMPLETED], ids=["running", "completed"])
+def test_urgent_switchover_repeats_the_final_sequence_number_that_its_predecessor_may_lack(current):
+    assignment = select_from_states(current, CONTINUING, LIVE._replace(is_failing=True))
+    assert assignment.switchover == Switchover(BACKUP, 5, is_ready=True, is_urgent=True, preceding_sequence=77)

@@ -186,6 +186,7 @@ class NodePlan:
         directory = self.directory
         if update.directory is not None:
             directory = msgspec.msgpack.decode(zlib.decompress(update.directory), type=Directory)
+        self._complete_superseded_switchovers(update)
         former_trees = self._find_former_trees(update)
         if self.epoch is not None and update.base_epoch is None:
             self._discard_lost_state(update, directory, self.epoch)
@@ -342,6 +343,14 @@ class NodePlan:
         for channel in (self._assignments.keys() - snapshot.origin_assignments.keys()) | stale.channels.keys():
             for table in (self._assignments, self._planned_assignments, self.former_trees):
                 table.pop(channel, None)
+
+    def _complete_superseded_switchovers(self, update: NodeUpdate) -> None:
+        """Give this origin the final sequence number that it awaits, if `update` already moves the channel on."""
+        for channel in self.former_trees.keys() & update.origin_assignments.keys():
+            switchover, planned = update.origin_assignments[channel].switchover, self._planned_assignments[channel]
+            if switchover and switchover.preceding_sequence and switchover.predecessor == self.index:
+                if (planned.node, planned.epoch) == (self.index, switchover.predecessor_epoch):
+                    self.leave_former_tree(channel, switchover.preceding_sequence)
 
     def _find_former_trees(self, update: NodeUpdate) -> dict[int, FormerTree]:
         """Return the trees that the new switchovers of `update` replace, where this node has held their assignments.

@@ -26,6 +26,8 @@ class Switchover(msgspec.Struct, frozen=True, gc=False, array_like=True):
     lead_ms: int = 0  # From the predecessor's stop until every edge has subscribed along the new tree.
     is_ready: bool = False  # The new tree is reserved, and its idle trunks pass their probes.
     is_urgent: bool = False  # A fault has interrupted some streams, so the predecessor awaits no keyframe.
+    # The predecessor's `OriginAssignment.last_sequence`, for one that skips the epoch that completes its own switchover.
+    preceding_sequence: int = 0
 
 
 class OriginAssignment(msgspec.Struct, frozen=True, gc=False, array_like=True):
@@ -104,6 +106,7 @@ def create_assignment(
     channel: Channel, current: OriginAssignment, epoch: int, node: int, switchover: Switchover | None = None
 ) -> OriginAssignment:
     is_pending = current.is_origin_pending and node != channel.origin
+    switchover = switchover and replace(switchover, preceding_sequence=current.last_sequence)
     return OriginAssignment(node, epoch, is_origin_pending=is_pending, switchover=switchover)
 
 
@@ -140,7 +143,8 @@ def _advance_switchover(
     reverted = OriginAssignment(switchover.predecessor, epoch, is_origin_pending=is_pending)
     if final_sequence is None:
         return replace(reverted, resumed_epoch=switchover.predecessor_epoch)
-    return replace(reverted, switchover=_create_urgent_switchover(current, successor))
+    reversal = _create_urgent_switchover(current, successor)
+    return replace(reverted, switchover=reversal and replace(reversal, preceding_sequence=final_sequence))
 
 
 def select_assignment(

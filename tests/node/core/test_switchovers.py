@@ -4,7 +4,7 @@ import pytest
 from msgspec.structs import replace
 
 from relaytree.model.node_plan import Directory, encode_directory
-from relaytree.model.origin_assignment import FinalSequence, OriginAssignment
+from relaytree.model.origin_assignment import FinalSequence, OriginAssignment, Switchover
 from tests.node.core.test_origin_changes import EDGES, ORIGINS, TwoOriginOverlay
 from tests.support.forwarding.overlay import DEFAULT_CHANNEL
 
@@ -44,6 +44,21 @@ def test_switchover_with_a_long_delay_bound_ends_no_stream():
     overlay.begin_switchover(BACKUP)
     overlay.network.run_for(2.3)
     overlay.request_stop()
+    overlay.network.run_for(2)
+    assert all(not (sink.refusal or sink.gaps) and sink.frame_time_s > overlay.network.now_s - 0.3 for sink in sinks)
+
+
+def test_successor_that_never_got_the_final_sequence_number_returns_the_channel_without_a_gap():
+    overlay = SwitchoverOverlay()
+    sinks = [overlay.add_viewer(edge) for edge in EDGES]
+    overlay.network.run_for(1.5)
+    overlay.begin_switchover(BACKUP)
+    overlay.network.run_for(0.1)
+    final_sequence = overlay.request_stop(is_answer_lost=True)
+    reversal = Switchover(BACKUP, overlay.epoch, is_ready=True, is_urgent=True, preceding_sequence=final_sequence)
+    overlay.assign_origin(OriginAssignment(MAIN, overlay.epoch + 1, switchover=reversal))
+    overlay.network.run_for(0.1)
+    assert overlay.request_stop() == final_sequence
     overlay.network.run_for(2)
     assert all(not (sink.refusal or sink.gaps) and sink.frame_time_s > overlay.network.now_s - 0.3 for sink in sinks)
 

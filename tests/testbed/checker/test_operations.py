@@ -2,6 +2,8 @@
 
 from dataclasses import replace as replace_fields
 
+import copy
+
 import pytest
 from msgspec.structs import replace
 
@@ -134,4 +136,29 @@ def test_unreceived_frames_shift_the_numbers_only_if_the_other_origin_was_active
     history.subscribe("backup", "east-1", grant_time_s, grant_time_s + 0.2)
     for viewing in (history.east, history.west):
         viewing.skip_to_sequence(5, 6, viewing.frames[viewing.get_index(6)].sequence + 7)
+    assert ("numbering" in history.check()) == is_rejected
+
+
+@pytest.mark.parametrize(
+    ("stopped_origin", "final_frame_number", "first_frame_number", "is_rejected"),
+    [
+        ("backup", 179, 200, False),
+        ("origin", 179, 200, True),
+        ("backup", 100, 200, True),
+        ("backup", 179, 201, True),
+        ("backup", 179, 150, True),
+    ],
+    ids=["valid", "other origin never active", "other switchover", "inside a GOP", "repeated GOP"],
+)
+def test_origin_continues_at_a_later_keyframe_if_the_other_origin_numbered_no_frame(
+    history, stopped_origin, final_frame_number, first_frame_number, is_rejected
+):
+    nodes, channel = (*TOPOLOGY.nodes, Node("backup", 0, "origin", 100)), TOPOLOGY.channels[0]
+    history.topology = replace(TOPOLOGY, nodes=nodes, channels=(replace(channel, backup_origin=len(nodes) - 1),))
+    history.log("channel_stopped", 6, stopped_origin, channel="news", final_sequence=(1 << 26) + final_frame_number)
+    for viewing in (history.east, history.west):
+        later_frames = [copy.copy(frame) for frame in viewing.frames if frame.frame_number >= first_frame_number]
+        viewing.frames = [frame for frame in viewing.frames if frame.frame_number < 180] + later_frames
+        for frame in later_frames:
+            frame.sequence += 180 - first_frame_number
     assert ("numbering" in history.check()) == is_rejected

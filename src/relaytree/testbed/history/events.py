@@ -29,6 +29,8 @@ class Event(msgspec.Struct, frozen=True, gc=False, omit_defaults=True):
     parent: str = ""
     child: str = ""
     subscription: int | str = 0
+    # channel_stopped, with `channel`
+    final_sequence: int = 0
 
 
 def read_event_logs(directory: Path) -> dict[str, list[Event]]:

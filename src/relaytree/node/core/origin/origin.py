@@ -194,7 +194,9 @@ class Origin:
         self._release_frames(stream, self._node.clock())
         _reset_watermarks(stream.channel, end_watermark)
         self.send_end_mark(stream.channel)
-        return stream.channel.buffer.last_sequence
+        name, final_sequence = self._node.plan.directory.channels[index].name, stream.channel.buffer.last_sequence
+        self._node.environment.record_event("channel_stopped", channel=name, final_sequence=final_sequence)
+        return final_sequence
 
     def send_end_mark(self, channel: Channel) -> None:
         channel.stream.record_keepalive(channel.stream.keepalive_watermark, round(1000 * self._node.clock()))
@@ -535,8 +537,10 @@ class Origin:
         stream.pacer.clear_frames()
         if channel.index in self.flowing_channels and start.epoch < assignment.epoch:
             stream.first_child_deadline_s = self._node.clock() + FIRST_CHILD_TIMEOUT_S
-        is_continued = assignment.last_sequence and start.epoch < assignment.epoch
-        channel.buffer.abandon_frames_before(assignment.last_sequence + 1 if is_continued else channel.watermark)
+        if not assignment.last_sequence or start.epoch >= assignment.epoch:
+            channel.buffer.abandon_frames_before(channel.watermark)
+        elif assignment.last_sequence != channel.buffer.last_sequence:  # Otherwise the predecessor numbered no frame.
+            channel.buffer.abandon_frames_before(assignment.last_sequence + 1)
         channel.stream.set_publisher_state(channel.stream.has_publisher, channel.buffer.last_sequence)
 
     def _get_stream(self, index: int) -> _Stream:

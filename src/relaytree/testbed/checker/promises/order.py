@@ -108,11 +108,21 @@ class NumberingCheck:
         """With a backup, an origin numbers one connection anew each time that it becomes the active one.
 
         That skips to a new incarnation, or after two switchovers only the numbers of the other origin's frames.
+        If that origin stopped without numbering one, the connection must continue at a later keyframe.
         """
         observations = self._observations
         if len(origins := observations.faults.list_origins(channel)) == 1:
             return False
-        other_origin = origins[not observations.publications[channel].connections[later.connection].is_backup]
+        publication, topology = observations.publications[channel], observations.topology
+        other_origin = origins[not publication.connections[later.connection].is_backup]
+        if later.first_sequence == earlier.last_sequence + 1:
+            expected_stop = topology.nodes[other_origin].name, topology.channels[channel].name, earlier.last_sequence
+            is_later_keyframe = later.offset < earlier.offset and publication.flags[later.first_frame_number] != 0
+            stops = observations.history.select_events("channel_stopped")
+            if is_later_keyframe and expected_stop in (
+                (each.process, each.channel, each.final_sequence) for each in stops
+            ):
+                return True
         was_other_active = later.first_sequence > earlier.last_sequence + 1 and any(
             (subscription.channel, subscription.parent) == (channel, other_origin)
             and earlier.last_send_time_s < subscription.grant_time_s < later.violation.time_s
