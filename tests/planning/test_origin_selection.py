@@ -201,20 +201,39 @@ def test_backup_whose_publisher_starts_after_the_cut_takes_over():
     assert driver.get_origins() == [BACKUP] * 4 and not len(driver.plan.refusals)
 
 
+PUBLISHED, STALLED, STARTING = ("published_channels",), ("stalled_channels",), ("stalled_channels", "starting_channels")
+
+
+def report_publisher_states(driver, origin_fields, backup_fields):
+    for node, fields in ((BACKUP, backup_fields), (ORIGIN, origin_fields)):
+        driver.engine.handle_report(NodeReport(node, 1, driver.plan.epoch, **dict.fromkeys(fields, tuple(CHANNELS))))
+    driver.run_for(0.5)
+
+
+@pytest.mark.parametrize("is_origin_lost", [True, False], ids=["lost origin", "cut"])
 @pytest.mark.parametrize(
-    ("stalled_origin_rows", "expected_origin"),
-    [([(ORIGIN, BACKUP)], BACKUP), ([(ORIGIN, BACKUP), (BACKUP,)], BACKUP), ([(BACKUP,)], ORIGIN)],
-    ids=["during a shared stall", "just after a shared stall", "stall of the backup alone"],
+    ("state_rows", "expected_origin"),
+    [
+        ([(STALLED, STALLED)], BACKUP),
+        ([(STALLED, STALLED), (PUBLISHED, STARTING)], BACKUP),
+        ([(PUBLISHED, ()), (PUBLISHED, STARTING)], BACKUP),
+        ([(STALLED, STALLED), (PUBLISHED, STALLED)], ORIGIN),
+        ([(PUBLISHED, STALLED)], ORIGIN),
+    ],
+    ids=["during a shared stall", "just after one", "new backup", "backup that has not resumed", "backup's own stall"],
 )
-def test_lost_origin_fails_over_to_a_stalled_backup_only_if_the_stall_is_shared(stalled_origin_rows, expected_origin):
+def test_fault_selects_an_unready_backup_only_if_it_sends_or_shares_a_stall(
+    is_origin_lost, state_rows, expected_origin
+):
+    """VT6."""
     driver = OriginDriver(create_network())
-    for stalled_origins in stalled_origin_rows:
-        for node in (BACKUP, ORIGIN):
-            field = "stalled_channels" if node in stalled_origins else "published_channels"
-            driver.engine.handle_report(NodeReport(node, 1, driver.plan.epoch, **{field: tuple(CHANNELS)}))
-        driver.run_for(0.5)
+    for states in state_rows:
+        report_publisher_states(driver, *states)
         assert driver.get_origins() == [ORIGIN] * 4
-    driver.engine.set_lost(frozenset([ORIGIN]), frozenset())
+    if is_origin_lost:
+        driver.engine.set_lost(frozenset([ORIGIN]), frozenset())
+    else:
+        driver.cut_trunks((ORIGIN, WEST))
     driver.run_for(0.5)
     assert driver.get_origins() == [expected_origin] * 4
 

@@ -232,8 +232,8 @@ class FakeDataPlane:
     def discard_waiting_frames(self, channel: int, source) -> None:
         """No frame waits."""
 
-    def report_input(self, channel: int, descriptor: Descriptor, is_flowing: bool) -> None:
-        self.descriptor, self.is_flowing = descriptor, is_flowing
+    def report_input(self, channel: int, descriptor: Descriptor, is_flowing: bool, is_starting: bool = False) -> None:
+        self.descriptor, self.is_flowing, self.is_starting = descriptor, is_flowing, is_starting
 
 
 @dataclass

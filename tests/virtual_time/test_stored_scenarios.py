@@ -13,9 +13,7 @@ SCENARIO_DIRECTORY = Path(__file__).parent / "scenarios"
 OPEN_ISSUES = {
     "relay-stop-beside-site-loss": ("VT3", {Kind.DELAY, Kind.KEYFRAME_DELAY, Kind.INTERRUPTION}),
     "origin-failover-beside-relay-faults": ("VT4", {Kind.INTERRUPTION, Kind.FEASIBLE_REFUSAL, Kind.SLOW_HEAL}),
-    "cut-after-shared-stall": ("VT6", {Kind.GAP, Kind.INTERRUPTION, Kind.FEASIBLE_REFUSAL}),
     "first-keyframe-during-slow-start": ("VT7", {Kind.DELAY, Kind.KEYFRAME_DELAY}),
-    "shared-stall-during-switchover": ("SW4", {Kind.GAP}),
 }
 
 

@@ -107,7 +107,7 @@ def find_report_error(report: SequencedReport, node: int, topology: Topology) ->
     words, descriptors = memoryview(counts).cast("I"), state.descriptors
     channels = [*words[::2], *state.blocked_channels, *state.detoured_channels]
     channels += *state.detour_parents, *state.unserved_channels, *state.minimum_descriptors, *state.conflicting_channels
-    channels += *state.stalled_channels, *state.has_video, *state.keyframeless_channels
+    channels += *state.stalled_channels, *state.starting_channels, *state.has_video, *state.keyframeless_channels
     channels += *state.published_channels, *state.failed_switchovers, *state.final_sequences, *descriptors
     nodes = [*state.excess_kbps, *state.floor_kbps, *state.rate_requests, *state.short_sources, *state.shed_sources]
     nodes += *state.closed_sources, *state.suspected_sources, *state.slow_sources_ms, *state.lagging_sources

@@ -100,6 +100,8 @@ class NodeReport(msgspec.Struct, omit_defaults=True, tag=True, gc=False):
     published_channels: list[int] = []
     # Origins only: the other channels whose publisher is connected, and has not been idle for long enough to be absent.
     stalled_channels: tuple[int, ...] = ()
+    # Origins only: those of them whose publisher sends, but has not stood by for `BACKUP_START_DELAY_S` yet.
+    starting_channels: tuple[int, ...] = ()
     # Origins only, by channel with two origins and MPEG-TS: whether a publisher has recently sent motion video.
     has_video: dict[int, bool] = {}
     # Origins only: the channels whose publisher stands by, and could start only at a keyframe that is not due soon.

@@ -317,8 +317,8 @@ class DataPlane(Protocol):
     def discard_waiting_frames(self, channel: int, source: FrameSource) -> None:
         """Number no further frame of a publisher that gets an error, except for one that is partly sent."""
 
-    def report_input(self, channel: int, descriptor: Descriptor, is_flowing: bool) -> None:
-        """Set the channel's entries of `NodeReport.descriptors` and `NodeReport.published_channels`."""
+    def report_input(self, channel: int, descriptor: Descriptor, is_flowing: bool, is_starting: bool = False) -> None:
+        """Set the channel's entries of `NodeReport.descriptors`, `published_channels` and `starting_channels`."""
 
     # Control connection.
 

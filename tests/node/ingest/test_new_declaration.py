@@ -13,7 +13,7 @@ from tests.support.waiting import wait_until
 
 async def test_idle_origin_reports_the_new_declaration(origin, send_put) -> None:  # noqa: F811
     data_plane, plan, descriptors = origin.data_plane, origin.data_plane.plan, []
-    data_plane.report_input = lambda _channel, descriptor, _is_flowing: descriptors.append(descriptor)
+    data_plane.report_input = lambda _channel, descriptor, *_: descriptors.append(descriptor)
     _, writer = await send_put(ENDLESS_BODY)
     await wait_until(lambda: data_plane.has_publisher)
     writer.close()
@@ -27,7 +27,7 @@ async def test_idle_origin_reports_the_new_declaration(origin, send_put) -> None
 @pytest.mark.parametrize("is_redeclared", [False, True])
 async def test_new_stream_inherits_a_measurement_only_under_the_same_declaration(origin, send_put, is_redeclared):  # noqa: F811
     data_plane, plan, descriptors = origin.data_plane, origin.data_plane.plan, []
-    data_plane.report_input = lambda _channel, descriptor, _is_flowing: descriptors.append(descriptor)
+    data_plane.report_input = lambda _channel, descriptor, *_: descriptors.append(descriptor)
 
     async def start_stream() -> None:
         last_sequence = data_plane.last_sequence

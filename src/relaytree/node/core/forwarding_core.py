@@ -354,8 +354,8 @@ class ForwardingCore:
     def discard_waiting_frames(self, channel: int, source: FrameSource) -> None:
         self._origin.discard_waiting_frames(channel, source)
 
-    def report_input(self, channel: int, descriptor: Descriptor, is_flowing: bool) -> None:
-        self._origin.report_input(channel, descriptor, is_flowing)
+    def report_input(self, channel: int, descriptor: Descriptor, is_flowing: bool, is_starting: bool = False) -> None:
+        self._origin.report_input(channel, descriptor, is_flowing, is_starting)
 
     def get_standby_channels(self) -> Set[int]:
         """Return the channels that this origin could continue for another one."""

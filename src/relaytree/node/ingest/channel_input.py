@@ -263,12 +263,15 @@ class ChannelInput:
             self._release_time_s = now_s + DESCRIPTOR_RETENTION_S
             self._declared_descriptor = compute_declared_descriptor(definition)
             times_s = [*silence_times_s.values(), *(each.flow_start_s + start_delay_s for each in flowing)]
+            if definition.backup_origin is not None:  # An epoch can make this origin the inactive one at any time.
+                times_s += (self._get_report_deadline_s(each, -_INACTIVE_SILENCE_LEAD_S) for each in flowing)
             self.deadline_s = min(each for each in (*times_s, now_s + TAKEOVER_TIMEOUT_S) if each > now_s)
         elif now_s < self._release_time_s and self._declared_descriptor == compute_declared_descriptor(definition):
             self.deadline_s = self._release_time_s
         else:
             self._descriptor, self.deadline_s = compute_declared_descriptor(definition), math.inf
-        self._data_plane.report_input(self._channel, self._descriptor, self._is_flowing)
+        is_starting = not self._is_flowing and any(each.flow_start_s <= now_s for each in flowing)
+        self._data_plane.report_input(self._channel, self._descriptor, self._is_flowing, is_starting)
 
     def _record_interval(self, publisher: Publisher, now_s: float) -> None:
         """This has no effect for `_continuous_publisher`, unless it has paused."""
@@ -331,11 +334,15 @@ class ChannelInput:
     def _get_silence_timeout_s(self, publisher: Publisher) -> float:
         return TAKEOVER_TIMEOUT_S + self._get_frame_interval_s(publisher)
 
-    def _get_report_deadline_s(self, publisher: Publisher) -> float:
-        """Return when the planner is told that `publisher` is silent, unless it sends a frame."""
-        plan = self._data_plane.plan
-        is_active = plan.get_assignment(self._channel).node == plan.index
-        offset_s = _ACTIVE_SILENCE_DELAY_S if is_active else -_INACTIVE_SILENCE_LEAD_S
+    def _get_report_deadline_s(self, publisher: Publisher, offset_s: float | None = None) -> float:
+        """Return when the planner is told that `publisher` is silent, unless it sends a frame.
+
+        By default, `offset_s` follows the planner's view, in which the successor of a running switchover is active.
+        """
+        if offset_s is None:
+            plan = self._data_plane.plan
+            is_active = plan.get_planned_assignment(self._channel).node == plan.index
+            offset_s = _ACTIVE_SILENCE_DELAY_S if is_active else -_INACTIVE_SILENCE_LEAD_S
         return publisher.frame_time_s + self._get_silence_timeout_s(publisher) + offset_s
 
     def _select_first_frames(self, publisher: Publisher, frame: Frame, now_s: float) -> list[Frame]:

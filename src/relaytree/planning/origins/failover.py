@@ -1,5 +1,6 @@
 """Selects each channel's active origin from the origins' reports, and from the viewers that each of them can serve."""
 
+from collections import Counter
 from collections.abc import Iterable, Mapping, Set
 from functools import cache, partial
 from typing import NamedTuple
@@ -68,19 +69,29 @@ def _is_report_current(report: NodeReport, plan: Plan) -> bool:
 
 def _classify_publishers(
     reports: Mapping[int, NodeReport],
-) -> tuple[dict[int, frozenset[int]], dict[int, frozenset[int]]]:
-    """Return each origin's published and stalled channels. Audio is stalled while the other origin has pictures."""
+) -> tuple[dict[int, frozenset[int]], dict[int, frozenset[int]], dict[int, frozenset[int]]]:
+    """Return each origin's published, stalled and fallback channels.
+
+    Audio is stalled while the other origin has pictures. A stalled channel is a *fallback* for streams that a fault has
+    interrupted if its publisher has just started, or if the other origin's has stalled too, as with a common source.
+    """
     video_channels = {
         index for report in reports.values() for index, has_video in report.has_video.items() if has_video
     }
-    published_channels, stalled_channels = {}, {}
+    published_channels, stalled_channels, starting_channels = {}, {}, {}
     for node, report in reports.items():
         audio_channels = {index for index, has_video in report.has_video.items() if not has_video} & video_channels
         published_channels[node] = frozenset(report.published_channels) - audio_channels
         stalled_channels[node] = frozenset(report.stalled_channels) | audio_channels.intersection(
             report.published_channels
         )
-    return published_channels, stalled_channels
+        starting_channels[node] = frozenset(report.starting_channels) - audio_channels
+    stall_counts = Counter(index for node, row in stalled_channels.items() for index in row - starting_channels[node])
+    fallback_channels = {
+        node: starting_channels[node].union(index for index in row if stall_counts[index] > 1)
+        for node, row in stalled_channels.items()
+    }
+    return published_channels, stalled_channels, fallback_channels
 
 
 def _is_loss_final(inputs: OriginInputs, channel: int, origin: int) -> bool:
@@ -145,7 +156,7 @@ class OriginFailover:
         self._reports: dict[int, NodeReport] = {}  # By origin.
         self._published_channels: dict[int, frozenset[int]] = {}
         self._stalled_channels: dict[int, frozenset[int]] = {}
-        self._shared_stalls = frozenset[int]()  # Two origins have reported these as stalled, and one still does.
+        self._fallback_channels: dict[int, frozenset[int]] = {}
         self._limited_channels: set[int] = set()  # See `OriginState.is_limited`.
         self._tried_counts: dict[int, int] = {}  # By channel: its unserved pairs when the successor was last tried.
         self._is_retry_due = True
@@ -269,20 +280,16 @@ class OriginFailover:
         """Record an origin's report, and return whether it can change an assignment."""
         old_report = self._reports.get(report.node)
         was_current = old_report is not None and _is_report_current(old_report, plan)
-        old_channels = (self._published_channels, self._stalled_channels) if was_current else None
+        old_channels = self._published_channels, self._stalled_channels, self._fallback_channels
         self._reports[report.node] = report
-        channels = self._published_channels, self._stalled_channels = _classify_publishers(self._reports)
-        stalls = self._stalled_channels[report.node]
-        other_stalls = frozenset[int]().union(
-            *(row for node, row in self._stalled_channels.items() if node != report.node)
-        )
-        self._shared_stalls = (self._shared_stalls | (stalls & other_stalls)) & (stalls | other_stalls)
+        channels = _classify_publishers(self._reports)
+        self._published_channels, self._stalled_channels, self._fallback_channels = channels
         if report.is_epoch_lost and self._is_publishing(plan, report.node):  # A lost epoch may have undrained it.
             self.closed_origins -= {report.node}
         is_stop_changed = report.is_draining != (old_report is not None and old_report.is_draining)
         is_switching = bool(self._switchovers.idle_trunks) or self.has_running_switchover()
         is_switching |= bool(self._deferred_failovers)
-        return channels != old_channels or is_stop_changed or is_switching or report.is_epoch_lost
+        return not was_current or channels != old_channels or is_stop_changed or is_switching or report.is_epoch_lost
 
     def _is_publishing(self, plan: Plan, origin: int) -> bool:
         return bool(self.find_published_channels(plan, [origin]))
@@ -408,6 +415,8 @@ class OriginFailover:
         may_resume = False
         if report is not None and _is_report_current(report, inputs.plan):
             has_publisher = index in self._published_channels[node]
+            if node == current.node and index in report.starting_channels:  # It has not adopted its assignment yet.
+                has_publisher = index in self._fallback_channels[node]
             if not has_publisher and current.node in inputs.lost_nodes and report.has_video.get(index) is False:
                 has_publisher = index in report.published_channels  # The pictures are lost with the active origin.
             may_resume = has_publisher or index in self._stalled_channels[node]
@@ -420,8 +429,7 @@ class OriginFailover:
         is_interrupted = current.node in inputs.lost_nodes or fields.get("is_failing")
         if node != current.node and node in self._unresponsive_origins and not is_interrupted:
             has_publisher = None
-        # After a stall of the encoders' common source, a standby offers its publisher too late for a repair.
-        if node != current.node and current.node in inputs.lost_nodes and may_resume and index in self._shared_stalls:
+        if node != current.node and is_interrupted and may_resume and index in self._fallback_channels[node]:
             has_publisher = True
         if node in self.closed_origins:
             has_publisher = may_resume = False
@@ -488,7 +496,9 @@ class OriginFailover:
             if not (node in inputs.lost_nodes or node in inputs.drained_nodes or topology.nodes[node].is_removed)
             and _is_report_current(report, inputs.plan)
         }
-        published_channels = self._shared_stalls.union(*self._published_channels.values())
+        published_channels = frozenset[int]().union(
+            *self._published_channels.values(), *self._fallback_channels.values()
+        )
         limited_channels = self._limited_channels.union(self._find_separated_renditions(inputs))
         for index, channel in enumerate(topology.channels):
             node = channel.origin

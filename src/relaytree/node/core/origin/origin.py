@@ -150,6 +150,7 @@ class Origin:
         self._node = node
         self._descriptors: dict[int, Descriptor] = {}  # As measured.
         self.flowing_channels: set[int] = set()
+        self._starting_channels: set[int] = set()
         # By other origin and channel: since when a publisher has been standing by there.
         self._standby_times_s: dict[int, dict[int, float]] = {}
         self.unreachable_origins: set[int] = set()  # Their entries above are the last known ones.
@@ -209,9 +210,12 @@ class Origin:
                 stream.pacer.clear_frames()
             self._descriptors.pop(index, None)
             self.flowing_channels.discard(index)
+            self._starting_channels.discard(index)
 
-    def report_input(self, index: int, descriptor: Descriptor, is_flowing: bool) -> None:
-        if (descriptor, is_flowing) != (self._descriptors.get(index), index in self.flowing_channels):
+    def report_input(self, index: int, descriptor: Descriptor, is_flowing: bool, is_starting: bool) -> None:
+        old_state = self._descriptors.get(index), index in self.flowing_channels, index in self._starting_channels
+        if (descriptor, is_flowing, is_starting) != old_state:
+            (self._starting_channels.add if is_starting else self._starting_channels.discard)(index)
             self._descriptors[index] = descriptor
             if not is_flowing and index in self.flowing_channels:
                 self._silence_times_s[index] = self._node.clock()
@@ -232,6 +236,7 @@ class Origin:
         report.published_channels = sorted(self.flowing_channels | waiting_channels)
         connected_channels = {index for index, stream in self._streams.items() if stream.channel.stream.has_publisher}
         report.stalled_channels = tuple(sorted(connected_channels.difference(report.published_channels)))
+        report.starting_channels = tuple(sorted(self._starting_channels.intersection(report.stalled_channels)))
         for index, measured in self._descriptors.items():
             if not plan.can_publish(index):
                 continue
