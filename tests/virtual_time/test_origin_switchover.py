@@ -279,6 +279,26 @@ def test_stopping_origin_waits_for_a_keyframe_that_is_over_20_s_away(tmp_path):
     assert_seamless(simulate_change(tmp_path, terminate_origin_early_in_a_gop, keyframe_indexes=keyframe_indexes))
 
 
+async def terminate_origin_beside_a_narrow_trunk(is_drained_first, broadcast):
+    if is_drained_first:
+        await broadcast.drain_origin()
+        await asyncio.sleep(3)
+        assert {stream.frames[-1].origin for stream in broadcast.streams} == {"main"}
+    await broadcast.terminate_origin()
+    await wait_until(lambda: not broadcast.cluster.is_process_running("main"), 8)
+    await asyncio.sleep(RECOVERY_BOUND_S)
+    assert broadcast.streams.pop(0).interruptions == [RecordKind.END]
+
+
+@pytest.mark.parametrize("is_drained_first", [False, True])
+def test_stopping_origin_gives_no_gap_to_the_viewers_that_its_successor_can_serve(tmp_path, is_drained_first):
+    """FA9. The backup origin has capacity for the channel in the east, but not in the west."""
+    topology = create_topology()
+    trunks = tuple(replace(each, capacity_mbps=0.5) if each.source_site == 3 else each for each in topology.trunks)
+    change = partial(terminate_origin_beside_a_narrow_trunk, is_drained_first)
+    assert_seamless(simulate_change(tmp_path, change, replace(topology, trunks=trunks), edges=("west-1", "east-1")))
+
+
 async def join_around_the_switchover(broadcast):
     await broadcast.drain_origin()
     await broadcast.wait_for_first_epoch()

@@ -434,7 +434,8 @@ class OriginFailover:
         if node in self.closed_origins:
             has_publisher = may_resume = False
         is_limited = index in self._limited_channels or index in self._find_separated_renditions(inputs)
-        fields = {"is_limited": is_limited, "is_required": current.is_blocked, **fields}
+        is_stopping = report is not None and report.is_draining and has_publisher
+        fields = {"is_limited": is_limited, "is_required": current.is_blocked and not is_stopping, **fields}
         fields["is_responsive"] = node not in self._unresponsive_origins
         values = is_lost, node in inputs.drained_nodes, has_publisher, final_sequence, has_failed
         return OriginState(*values, may_resume=may_resume, **fields if node == current.node else {})
@@ -681,7 +682,8 @@ class OriginFailover:
         self._store_changes(changes)
         if self._is_retry_due or self._has_untried_offers():
             successors = self._find_successors(inputs, self._list_offered_channels())
-            self._block_offers(self._switchovers.try_offers(inputs.planner, successors))
+            condition = self._create_switchover_condition(successors)
+            self._block_offers(self._switchovers.try_offers(inputs.planner, successors, condition))
         return bool(origins)
 
     def _decline_failovers(self, inputs: OriginInputs, changes: Mapping[int, OriginAssignment]) -> set[int]:
@@ -716,11 +718,21 @@ class OriginFailover:
         if not (successors := self._find_ready_offers(inputs)):
             return False
         changes = self._switchovers.begin_switchovers(
-            inputs.planner, self.assignments, successors, inputs.plan.epoch + 1
+            inputs.planner,
+            self.assignments,
+            successors,
+            self._create_switchover_condition(successors),
+            inputs.plan.epoch + 1,
         )
         self._store_changes(changes)
         self._block_offers(() if changes else successors)
         return bool(changes)
+
+    def _create_switchover_condition(self, indexes: Iterable[int]) -> MoveCondition:
+        """A switchover must end no stream, unless its origin is stopping: that exit would give the others a gap too."""
+        stopping_origins = self.list_stopping_origins()
+        forced_channels = {index for index in indexes if self.assignments[index].node in stopping_origins}
+        return lambda channel, before, after: channel in forced_channels or is_lossless(channel, before, after)
 
     def _block_offers(self, indexes: Iterable[int]) -> None:
         self._store_changes(

@@ -14,10 +14,10 @@ from numpy.typing import NDArray
 
 from relaytree.model.origin_assignment import OriginAssignment, Switchover, create_assignment
 from relaytree.planning.origins.tree_moves import (
+    MoveCondition,
     compute_tree_delay_ms,
     find_tree_links,
     find_tree_trunks,
-    is_lossless,
     try_moves,
 )
 from relaytree.planning.planner import Planner
@@ -56,7 +56,7 @@ def _is_tree_reserved(network: Network, channel: int) -> bool:
     return bool((network.state.ledger["limit_kbps"][links] >= network.links["required_kbps"][links]).all())
 
 
-def _move_beside_former_trees(planner: Planner, successors: Mapping[int, int]) -> set[int]:
+def _move_beside_former_trees(planner: Planner, successors: Mapping[int, int], condition: MoveCondition) -> set[int]:
     """Move the channels of `successors` if all of their former trees fit beside the new ones. Return those moved."""
     former_kbps, is_fitting = planner.network.links["required_kbps"].astype(np.float64), None
 
@@ -64,7 +64,7 @@ def _move_beside_former_trees(planner: Planner, successors: Mapping[int, int]) -
         nonlocal is_fitting
         if is_fitting is None:
             is_fitting = _can_reserve_both(planner.network, former_kbps)
-        return is_fitting and is_lossless(channel, was_served, is_served)
+        return is_fitting and condition(channel, was_served, is_served)
 
     return try_moves(planner, successors, check_move, is_kept=True)
 
@@ -88,20 +88,25 @@ class SwitchoverPlanner:
     def is_overdue(self, index: int, now_s: float) -> bool:
         return now_s >= self._readiness_deadlines_s.get(index, math.inf)
 
-    def try_offers(self, planner: Planner, successors: Mapping[int, int]) -> Set[int]:
-        """Record the `idle_trunks` of the channels of `successors`. Return those that would lose a viewer."""
+    def try_offers(self, planner: Planner, successors: Mapping[int, int], condition: MoveCondition) -> Set[int]:
+        """Record the `idle_trunks` of the channels of `successors`. Return those that fail `condition`."""
         network = planner.network
         used_trunks = {trunk for index in successors for trunk in find_tree_trunks(network, index)}
         used_trunks |= {(target, source) for source, target in used_trunks}  # A child reports the cut of these.
 
         def check_move(channel: int, was_served: NDArray[np.bool_], is_served: NDArray[np.bool_]) -> bool:
             self.idle_trunks[channel] = find_tree_trunks(network, channel) - used_trunks
-            return is_lossless(channel, was_served, is_served)
+            return condition(channel, was_served, is_served)
 
         return successors.keys() - try_moves(planner, successors, check_move, is_kept=False)
 
     def begin_switchovers(
-        self, planner: Planner, assignments: Assignments, successors: Mapping[int, int], epoch: int
+        self,
+        planner: Planner,
+        assignments: Assignments,
+        successors: Mapping[int, int],
+        condition: MoveCondition,
+        epoch: int,
     ) -> dict[int, OriginAssignment]:
         """Move as many channels of `successors` as fit beside their former trees, or all of them if not even one does.
 
@@ -114,11 +119,11 @@ class SwitchoverPlanner:
             for index, links in former_links.items()
         }
         while count and not moved_channels:
-            moved_channels = _move_beside_former_trees(planner, dict(islice(successors.items(), count)))
+            moved_channels = _move_beside_former_trees(planner, dict(islice(successors.items(), count)), condition)
             count //= 2
         is_release_required = not moved_channels
         if is_release_required:
-            moved_channels = try_moves(planner, successors, is_lossless, is_kept=True)
+            moved_channels = try_moves(planner, successors, condition, is_kept=True)
         changes, ledger = {}, network.state.ledger
         for index in sorted(moved_channels):
             ledger["lease_kbps"][former_links[index]] = ledger["limit_kbps"][former_links[index]]

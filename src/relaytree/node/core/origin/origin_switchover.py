@@ -118,9 +118,7 @@ class OriginSwitchovers:
             return is_publisher_expected or self._origin.has_standby_publisher(index)
 
         unfinished_channels = {
-            index
-            for index in self._origin.flowing_channels
-            if plan.can_publish(index) and may_have_successor(index) and not plan.get_assignment(index).is_blocked
+            index for index in self._origin.flowing_channels if plan.can_publish(index) and may_have_successor(index)
         }
         unfinished_channels.update(index for index in self._running if index in plan.former_trees or has_just_stopped)
         return len(unfinished_channels.union(channel.index for channel in self._list_ended_channels()))
