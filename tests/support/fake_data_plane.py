@@ -226,7 +226,7 @@ class FakeDataPlane:
         credentials = rotate_credential(credentials, kind, Rotation(value, overlap_s, is_staged), time.time())
         plan.apply_update(NodeUpdate(plan.epoch + 1, "hash", plan.epoch, credentials=credentials))
 
-    def can_drain_backlog(self, channel: int, size_bytes: int) -> bool:
+    def can_drain_backlog(self, channel: int, size_bytes: int, timeout_s: float) -> bool:
         return True
 
     def discard_waiting_frames(self, channel: int, source) -> None:

@@ -311,8 +311,8 @@ class DataPlane(Protocol):
     def batch_frames(self) -> AbstractContextManager[None]:
         """Make the frames that are published within it cheaper. It must not span an `await`."""
 
-    def can_drain_backlog(self, channel: int, size_bytes: int) -> bool:
-        """Return False if a burst of `size_bytes` is known to keep some stream late until it ends."""
+    def can_drain_backlog(self, channel: int, size_bytes: int, timeout_s: float) -> bool:
+        """Return False if a burst of `size_bytes` is known to keep some stream late for over `timeout_s`."""
 
     def discard_waiting_frames(self, channel: int, source: FrameSource) -> None:
         """Number no further frame of a publisher that gets an error, except for one that is partly sent."""

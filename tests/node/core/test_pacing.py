@@ -192,6 +192,29 @@ def test_takeover_behind_a_full_link_delays_and_ends_no_stream(has_wide_path):
     assert max(chain.get_max_delay_s(0), chain.get_max_delay_s(1)) < DELAY_BOUND_S and not chain.sinks[0].late_records
 
 
+@pytest.mark.parametrize("capacity_factor", [1.0, 1.1])
+@pytest.mark.parametrize("close_time_s", [2.5, 2.8, 3.1])
+def test_takeover_after_a_disconnection_delays_no_stream_behind_a_narrow_link(close_time_s, capacity_factor):
+    """FA6. With the larger factor, the replay would keep the stream late for several seconds."""
+    chain, pictures = RelayChain(2, [20.0, 20.0, capacity_factor, 20.0]), create_pictures(VIDEO, 16)
+    chain.schedule_pictures(1, create_pictures(VIDEO, 16, phase=20))
+    main_pictures = [picture for picture in pictures if picture.time_s < close_time_s]
+    chain.schedule_input(0, {"main": main_pictures, "backup": pictures}, close_time_s)
+    chain.network.run_for(18)
+    chain.assert_complete_delivery()
+    assert chain.sinks[0].frame_count == sum(not close_time_s <= picture.time_s < 4 for picture in pictures)
+    assert max(chain.get_max_delay_s(0), chain.get_max_delay_s(1)) < DELAY_BOUND_S and not chain.sinks[0].late_records
+
+
+def test_takeover_after_a_disconnection_replays_its_gop_on_wide_paths():
+    chain, pictures = RelayChain(1, EMPTY), create_pictures(VIDEO, 6)
+    chain.schedule_input(0, {"main": [each for each in pictures if each.time_s < 2.8], "backup": pictures}, 2.8)
+    chain.network.run_for(7)
+    chain.assert_complete_delivery()
+    assert chain.sinks[0].frame_count == len(pictures) + sum(2 <= picture.time_s < 2.8 for picture in pictures)
+    assert chain.get_max_delay_s(0) < 1.3 and chain.get_max_delay_s(0, start_s=3.5) < DELAY_BOUND_S
+
+
 def test_takeover_on_wide_paths_replays_its_gop_and_announces_its_age():
     chain, pictures = RelayChain(1, EMPTY), create_pictures(VIDEO, 6)
     chain.schedule_input(0, {"main": [picture for picture in pictures if picture.time_s < 2.8], "backup": pictures})

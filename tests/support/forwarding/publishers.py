@@ -70,8 +70,10 @@ class RelayChain:
             publish_picture = partial(self._publish_picture, channel, picture)
             self.network.schedule(self._start_time_s + picture.time_s, self.origin, publish_picture)
 
-    def schedule_input(self, channel: int, pictures_by_role: dict[Role, list[Picture]]) -> None:
-        """Publish through a `ChannelInput`, which selects the publisher. All publishers stay connected."""
+    def schedule_input(
+        self, channel: int, pictures_by_role: dict[Role, list[Picture]], main_close_time_s: float | None = None
+    ) -> None:
+        """Publish through a `ChannelInput`, which selects the publisher. Only the main publisher can disconnect."""
         core, generator = self.origin.core, self.network.generator
         data_plane = SimpleNamespace(
             plan=core.plan,
@@ -92,6 +94,9 @@ class RelayChain:
             for picture in pictures:
                 time_s = self._start_time_s + picture.time_s
                 self.network.schedule(time_s, self.origin, partial(send_picture, publisher, picture))
+        if main_close_time_s is not None:
+            close_main = partial(channel_input.publishers.pop, "main")
+            self.network.schedule(self._start_time_s + main_close_time_s, self.origin, close_main)
 
     def set_parent(self, node: int, parent: int) -> None:
         self._standing_kbps = self._standing_kbps | {(parent, node): self._standing_kbps[0, 1]}

@@ -347,9 +347,11 @@ class ForwardingCore:
     def batch_frames(self) -> AbstractContextManager[None]:
         return self._origin.batch
 
-    def can_drain_backlog(self, channel: int, size_bytes: int) -> bool:
+    def can_drain_backlog(self, channel: int, size_bytes: int, timeout_s: float) -> bool:
         self._origin.batch.forward_frames()
-        return spare_rates.can_drain_backlog(self.state, self.state.get_or_create_channel(channel), size_bytes)
+        return spare_rates.can_drain_backlog(
+            self.state, self.state.get_or_create_channel(channel), size_bytes, timeout_s
+        )
 
     def discard_waiting_frames(self, channel: int, source: FrameSource) -> None:
         self._origin.discard_waiting_frames(channel, source)

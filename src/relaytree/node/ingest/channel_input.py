@@ -22,7 +22,7 @@ from relaytree.node.ingest.stream_meter import StreamMeter
 from relaytree.node.ingest.switchover_timing import SwitchoverTiming
 from relaytree.node.interface import DataPlane, FrameSource
 from relaytree.node.stamps import STAMPED_FLAG
-from relaytree.node.timing import MAX_KEYFRAME_WAIT_S, RECOVERY_BOUND_S
+from relaytree.node.timing import LATE_STREAM_TIMEOUT_S, MAX_KEYFRAME_WAIT_S, RECOVERY_BOUND_S, STALL_TIMEOUT_S
 
 Role = Literal["main", "backup"]
 # Payload, flags, its arrival on the monotonic and on the wall clock, and the decoding time of an MPEG-TS picture.
@@ -212,6 +212,8 @@ class ChannelInput:
         if not publisher.is_standing_by:
             return self._publish_frame(publisher, frame, preceding_bytes, now_s)
         publisher.retain_frame(frame, now_s)
+        if self._wait_for_spare_rates(publisher, now_s):
+            return None
         frames = self._select_first_frames(publisher, frame, now_s)
         publisher.is_standing_by, publisher.retained_frames = not frames, []
         if len(frames) > 1:
@@ -345,6 +347,20 @@ class ChannelInput:
             offset_s = _ACTIVE_SILENCE_DELAY_S if is_active else -_INACTIVE_SILENCE_LEAD_S
         return publisher.frame_time_s + self._get_silence_timeout_s(publisher) + offset_s
 
+    def _wait_for_spare_rates(self, publisher: Publisher, now_s: float) -> bool:
+        """Return whether the replay of a retained GOP waits until the paths have reported their spare rates.
+
+        The origin polls those during a stall, so a publisher that has just disconnected counts as stalled.
+        """
+        previous, age_s = self._latest_publisher, now_s - publisher.keyframe_time_s
+        if previous is None or self._was_origin_inactive or age_s <= MIN_STALL_DURATION_S:
+            return False
+        if (interval_s := self._get_frame_interval_s(publisher)) > _MIN_PAUSE_S:  # The next frame would be too late.
+            return False
+        previous.source.stall_time_s = min(previous.source.stall_time_s, now_s)
+        end_s = previous.source.stall_time_s + TAKEOVER_TIMEOUT_S - MIN_STALL_DURATION_S
+        return now_s < end_s < publisher.keyframe_time_s + REPLAY_DURATION_S - interval_s
+
     def _select_first_frames(self, publisher: Publisher, frame: Frame, now_s: float) -> list[Frame]:
         """Return what a publisher that takes over begins with, ending with `frame`; nothing to wait for a keyframe."""
         plan, age_s = self._data_plane.plan, now_s - publisher.keyframe_time_s
@@ -360,7 +376,10 @@ class ChannelInput:
         interval_s = max(publisher.keyframe_intervals_s, default=math.inf)
         max_age_s = max(interval_s, definition.keyframe_interval_s) - MAX_KEYFRAME_WAIT_S
         backlog_bytes = sum(len(retained[0]) for retained in publisher.retained_frames[:-1])
-        if not self._data_plane.can_drain_backlog(self._channel, backlog_bytes):
+        # If the next keyframe makes the viewers live within the recovery bound, a replay must do so too.
+        remaining_s = (self._latest_publisher or publisher).frame_time_s + STALL_TIMEOUT_S - now_s
+        timeout_s = remaining_s if 0 <= interval_s - age_s < remaining_s else LATE_STREAM_TIMEOUT_S
+        if not self._data_plane.can_drain_backlog(self._channel, backlog_bytes, timeout_s):
             return []
         return publisher.retained_frames if age_s <= max(max_age_s, 0.0) else []
 

@@ -15,7 +15,6 @@ from relaytree.node.timing import (
     CHECK_INTERVAL_S,
     HEARTBEAT_INTERVAL_S,
     KEEPALIVE_INTERVAL_S,
-    LATE_STREAM_TIMEOUT_S,
     MAX_RETRY_DELAY_S,
     PARENT_TIMEOUT_S,
 )
@@ -51,12 +50,12 @@ def get_spare_kbps(node: NodeState, channel: Channel) -> int:
     return 0 if poll is None else poll.spare_kbps
 
 
-def can_drain_backlog(node: NodeState, channel: Channel, size_bytes: int) -> bool:
-    """Return False if the rate that was requested during a stall leaves a path too narrow for `size_bytes`."""
+def can_drain_backlog(node: NodeState, channel: Channel, size_bytes: int, timeout_s: float) -> bool:
+    """Return False if the rate requested during a stall leaves a path too narrow for `size_bytes` in `timeout_s`."""
     poll = node.spare_polls.get(channel)
     if poll is None or not (poll.is_speculative and poll.requested_kbps):
         return True
-    return size_bytes * KBIT_PER_BYTE <= poll.min_spare_kbps * LATE_STREAM_TIMEOUT_S
+    return size_bytes * KBIT_PER_BYTE <= poll.min_spare_kbps * timeout_s
 
 
 def expire_polls(node: NodeState, now_s: float) -> None:
