@@ -408,6 +408,23 @@ def test_fault_that_requires_the_other_origin_gives_no_gap_upstream_of_it(tmp_pa
     assert np.diff([frame.time_s for frame in east.frames]).max() < RECOVERY_BOUND_S
 
 
+async def cut_trunk_and_outlast_the_lateness_timeout(delay_s, broadcast):
+    await asyncio.sleep(delay_s)
+    await broadcast.run.injector.apply_fault("cut", "trunk:west/east")
+    await asyncio.sleep(9)
+
+
+@pytest.mark.parametrize("delay_s", [0.6, 1.0])
+def test_forced_switchover_replays_no_gop_that_a_full_trunk_cannot_drain(tmp_path, delay_s):
+    """VT3. The fault does not reach the viewer in the west, whose trunk from the backup origin is nearly full."""
+    topology = create_topology()
+    topology = replace(topology, trunks=(*topology.trunks, Trunk(1, 2, 20.0, 0.1, 1.08)))
+    change = partial(cut_trunk_and_outlast_the_lateness_timeout, delay_s)
+    west, east = simulate_change(tmp_path, change, topology, edges=("west-1", "east-1"))
+    assert_seamless([west], max_pause_s=RECOVERY_BOUND_S)
+    assert east.interruptions in ([], [RecordKind.GAP])
+
+
 async def kill_relay_of_the_former_tree(has_planners, broadcast):
     (relay,) = (await broadcast.cluster.fetch_status("main"))["channels"][CHANNEL.name]["children"]
     await broadcast.drain_origin()

@@ -46,6 +46,8 @@ class OriginAssignment(msgspec.Struct, frozen=True, gc=False, array_like=True):
     switchover: Switchover | None = None
     # After a canceled switchover: `node` continues its assignment of this epoch, unless it has already stopped.
     resumed_epoch: int | None = None
+    # If the tree of `node` is nearly full: the age of the oldest retained GOP whose replay it drains in time.
+    max_replay_ms: int | None = None
 
     @property
     def is_failover(self) -> bool:

@@ -375,6 +375,9 @@ class ChannelInput:
             return []
         interval_s = max(publisher.keyframe_intervals_s, default=math.inf)
         max_age_s = max(interval_s, definition.keyframe_interval_s) - MAX_KEYFRAME_WAIT_S
+        max_replay_ms = assignment.max_replay_ms if self._was_origin_inactive else None
+        if max_replay_ms is not None and interval_s - age_s <= RECOVERY_BOUND_S:
+            max_age_s = min(max_age_s, max_replay_ms / 1000)
         backlog_bytes = sum(len(retained[0]) for retained in publisher.retained_frames[:-1])
         # If the next keyframe makes the viewers live within the recovery bound, a replay must do so too.
         remaining_s = (self._latest_publisher or publisher).frame_time_s + STALL_TIMEOUT_S - now_s

@@ -24,6 +24,7 @@ from relaytree.planning.origins.programs import ProgramOrigins
 from relaytree.planning.origins.switchovers import SwitchoverPlanner, list_running_switchovers
 from relaytree.planning.origins.tree_moves import (
     MoveCondition,
+    compute_replay_limits_ms,
     find_long_links,
     is_lossless,
     move_channels,
@@ -368,6 +369,7 @@ class OriginFailover:
         if self._has_other_changes or self._is_retry_due or self._limited_channels != old_limited_channels:
             has_moved |= self._update_assignments(inputs)
         has_moved |= self._begin_switchovers(inputs)
+        self._limit_replays(inputs)
         self._is_retry_due = self._has_other_changes = False
         self._failover_links = {
             origin: self._failover_links[origin]
@@ -386,6 +388,14 @@ class OriginFailover:
         moved = try_moves(inputs.planner, successors, _is_extended, is_kept=True)
         self._store_changes({index: OriginAssignment(successors[index], inputs.plan.epoch + 1) for index in moved})
         return bool(moved)
+
+    def _limit_replays(self, inputs: OriginInputs) -> None:
+        """A new origin has no tree to poll before its first frame, so the plan tells it what that can drain."""
+        if self.assignments is inputs.plan.origin_assignments:
+            return
+        if indexes := [index for index, each in self.assignments.items() if each.epoch > inputs.plan.epoch]:
+            limits_ms = compute_replay_limits_ms(inputs.planner.network, indexes).items()
+            self._store_changes({index: replace(self.assignments[index], max_replay_ms=ms) for index, ms in limits_ms})
 
     def _find_likely_failovers(self, inputs: OriginInputs) -> dict[int, dict[int, int]]:
         """Return by unresponsive origin the successors of its served channels, if the network has long trunks."""

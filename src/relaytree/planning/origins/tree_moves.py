@@ -1,12 +1,13 @@
 """Moves the trees of channels to other origins, and tries out whom such a move would serve."""
 
-from collections.abc import Callable, Mapping
+from collections.abc import Callable, Mapping, Sequence
 from typing import Any
 
 import numpy as np
 from numpy.typing import NDArray
 
 from relaytree.model.node_plan import NO_NODE
+from relaytree.model.sizing import REPLAY_DURATION_S
 from relaytree.planning.planner import Planner
 from relaytree.planning.routing.trials import UndoLog
 from relaytree.planning.tables.links import compute_hop_delay_ms
@@ -18,6 +19,8 @@ MoveCondition = Callable[[int, NDArray[np.bool_], NDArray[np.bool_]], bool]
 
 # A channel that stays keeps its capacity, so the others are tried again without it.
 _MAX_TRIAL_COUNT = 4
+# A stream ends once it has been late for 10 s. The other half covers the free capacity that a replay does not get.
+_MAX_DRAIN_DURATION_S = 5.0
 
 
 def is_lossless(_channel: int, was_served: NDArray[np.bool_], is_served: NDArray[np.bool_]) -> bool:
@@ -91,6 +94,29 @@ def compute_tree_delay_ms(network: Network, channel: int) -> float:
     while not np.array_equal(new_delays_ms := delays_ms[parents] + hop_delays_ms, delays_ms[nodes]):
         delays_ms[nodes] = new_delays_ms
     return float(delays_ms.max())
+
+
+def compute_replay_limits_ms(network: Network, channels: Sequence[int]) -> dict[int, int]:
+    """Return `OriginAssignment.max_replay_ms` of those of `channels` that have one, if all replay a GOP at once."""
+    links, state = network.links, network.state
+    rates_kbps = state.channels["rate_kbps"][list(channels)]
+    capacities_kbps = np.concatenate((state.hops["capacity_kbps"], state.nodes["egress_kbps"]))
+    resources = np.stack((links["hop"], len(state.hops) + links["source"]))  # A link uses its hop and an egress.
+
+    def sum_by_resource(links_kbps: NDArray[np.float64]) -> NDArray[Any]:
+        return np.bincount(resources.ravel(), np.tile(links_kbps, 2), len(capacities_kbps))
+
+    loads_kbps = sum_by_resource(links["rate_kbps"])
+    drainable_kbit = (capacities_kbps - loads_kbps).clip(0) * _MAX_DRAIN_DURATION_S
+    if (drainable_kbit >= sum_by_resource(links["rate_kbps"].clip(0, rates_kbps.sum())) * REPLAY_DURATION_S).all():
+        return {}
+    trees, moved_kbps = [find_tree_links(network, channel) for channel in channels], np.zeros(len(links))
+    for tree, rate_kbps in zip(trees, rates_kbps, strict=True):
+        moved_kbps[tree] += rate_kbps
+    link_limits_s = (drainable_kbit / sum_by_resource(moved_kbps).clip(1))[resources].min(axis=0)
+    limits_s = (link_limits_s[tree].min(initial=REPLAY_DURATION_S) for tree in trees)
+    pairs = zip(channels, limits_s, strict=True)
+    return {channel: int(1000 * limit_s) for channel, limit_s in pairs if limit_s < REPLAY_DURATION_S}
 
 
 def find_tree_links(network: Network, channel: int) -> NDArray[np.int32]:
