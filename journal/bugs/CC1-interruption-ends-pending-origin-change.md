@@ -9,3 +9,5 @@
 - **Open.** An origin that `apply` has also removed still leaves at its loss. Otherwise the removal of a destroyed machine would not complete without a new publisher,
   which `test_removed_origin_serves_until_its_handover_or_its_loss` forbids.
 - **Test.** `tests/end_to_end/test_pending_origin_change.py`.
+- **Failed attempt.** The removed origin kept its channels for 4 s after its loss. A pause of 2 s then kept the publisher. It was undone: the plan refuses the channels' viewers meanwhile, which that test forbids,
+  the topology's transition removes the lost node after about 2 s regardless, and any grace only moves the threshold. Nothing tells a paused machine from a destroyed one.
