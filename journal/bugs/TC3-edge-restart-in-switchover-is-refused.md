@@ -10,3 +10,5 @@
 Sending it the former tree needs those routes in the plan, and a proof that no loop forms if its earlier process had already left that tree.
 
 **Test.** `tests/virtual_time/test_restart_in_switchover.py`, an expected failure.
+
+A third option was examined and not built: the successor cancels the switchover when a join waits for it, and the planner begins it again. A viewer that only the successor can serve, or steady joins, would cancel it forever.
