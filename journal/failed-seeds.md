@@ -35,7 +35,7 @@ during a switchover's pause, and `end` comes 2.1 s after the last frame.
 A change for growth makes the channel's other viewers late, as SW2 does.
 
 **Failed attempt.** The rule for a shared stall first applied to a cut too. That change is a switchover, and the successor's stale report of the stall then cancels or reverses it.
-It needs a report that tells a resumed publisher from a stalled one (VT6).
+It needed [a report](bugs/VT6-cut-during-shared-stall.md) that tells a resumed publisher from a stalled one.
 
 ## The checker's errors
 
@@ -67,3 +67,16 @@ These are the first causes of the other failed seeds from 70001, 80001 and 80251
 - **Continuous trunk sessions.** No analysed seed failed because a cut idle trunk was noticed late (DA4, B15, B16, CJ2), so they would not lower this share.
 - **Padding against slow start.** It would take the tokens that the first keyframe needs, and cannot help a keyframe in a link's first three round trips.
 - **Stored scenarios for VT8 and VT9.** Their seeds depend on tens of milliseconds, so a strict expected failure would flip with unrelated changes.
+
+## Changes of origin
+
+The first 30 seeds from 55101 with a backup origin, at 71e9c119 and after the fixes of NB2, VT6, SW4, FA9, FA6 and VT3:
+
+| commit | failed | `gap` | `interruption` | `delay` or `keyframe_delay` | `feasible_refusal` |
+| --- | --- | --- | --- | --- | --- |
+| 71e9c119 | 9 | 1 | 3 | 1 | 4 |
+| with NB2, VT6 and SW4 | 10 | 1 | 3 | 2 | 4 |
+| with all | 10 | 1 | 3 | 2 | 4 |
+
+These fixes help none of those seeds. The same nine fail, and 55140 now has three frames that are 52 ms too late, just after the heal of a cut. Its cause was not traced.
+The gap of 55125 is [SW3](bugs/SW3-resume-across-switchover.md)'s, as far as its log shows: a relay died while a switchover waited, and only the former origin had the frames.

@@ -11,11 +11,12 @@
 | **Treat the disconnection as the start of a stall** | Chosen. The replay waits for the same 0.3 s of polls. |
 
 A replay also had to end only within the 10 s of a late stream. If the next keyframe keeps the 2 s, the replay must now keep them too.
+A publisher at the other origin suppressed the poll, in favour of a failover. It no longer does if this origin has a backup encoder.
 
 **Gain.** The script's 8 streams lose no frame and stay open.
 
 **Cost.** After a disconnection, a replay of over 0.3 s starts 0.3 s later.
 
-**Limit.** Nothing is polled if a publisher also stands by at the other origin, under ten frames a second, or if the wait would outlast the retained GOP.
+**Limit.** The replay does not wait under ten frames a second, or if the wait would outlast the retained GOP. It is then the backlog of K23.
 
 **Tests.** `test_takeover_after_a_disconnection_*` in `tests/node/core/test_pacing.py`.

@@ -348,9 +348,10 @@ class NodePlan:
         """Give this origin the final sequence number that it awaits, if `update` already moves the channel on."""
         for channel in self.former_trees.keys() & update.origin_assignments.keys():
             switchover, planned = update.origin_assignments[channel].switchover, self._planned_assignments[channel]
-            if switchover and switchover.preceding_sequence and switchover.predecessor == self.index:
-                if (planned.node, planned.epoch) == (self.index, switchover.predecessor_epoch):
-                    self.leave_former_tree(channel, switchover.preceding_sequence)
+            if switchover is None or not planned.node == switchover.predecessor == self.index:
+                continue
+            if switchover.preceding_sequence and planned.epoch == switchover.predecessor_epoch:
+                self.leave_former_tree(channel, switchover.preceding_sequence)
 
     def _find_former_trees(self, update: NodeUpdate) -> dict[int, FormerTree]:
         """Return the trees that the new switchovers of `update` replace, where this node has held their assignments.

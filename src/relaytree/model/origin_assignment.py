@@ -26,7 +26,7 @@ class Switchover(msgspec.Struct, frozen=True, gc=False, array_like=True):
     lead_ms: int = 0  # From the predecessor's stop until every edge has subscribed along the new tree.
     is_ready: bool = False  # The new tree is reserved, and its idle trunks pass their probes.
     is_urgent: bool = False  # A fault has interrupted some streams, so the predecessor awaits no keyframe.
-    # The predecessor's `OriginAssignment.last_sequence`, for one that skips the epoch that completes its own switchover.
+    # The predecessor's `OriginAssignment.last_sequence`, in case it skips the epoch that completes its switchover.
     preceding_sequence: int = 0
 
 

@@ -102,6 +102,7 @@ class FrameSource(msgspec.Struct, eq=False):
     start_time_s: float = -math.inf  # On the monotonic clock. None of its frames reached the machine earlier.
     takeover_time_s: float = -math.inf  # When its retained frames were last published. The caller sets it.
     stall_time_s: float = math.inf  # Without another frame, it counts as stalled from then on. The caller sets it.
+    has_backup: bool = False  # Another publisher of the channel is connected to this origin. The caller sets it.
     arrival_time_s: float = math.inf  # Of the frame that is being published, if it is earlier. The caller sets it.
     # The caller also sets these three for each frame. After the first, the origin may have left that frame unread.
     drained_time_s: float = math.inf

@@ -192,12 +192,15 @@ def test_takeover_behind_a_full_link_delays_and_ends_no_stream(has_wide_path):
     assert max(chain.get_max_delay_s(0), chain.get_max_delay_s(1)) < DELAY_BOUND_S and not chain.sinks[0].late_records
 
 
-@pytest.mark.parametrize("capacity_factor", [1.0, 1.1])
+@pytest.mark.parametrize(("capacity_factor", "has_remote_standby"), [(1.0, False), (1.1, False), (1.0, True)])
 @pytest.mark.parametrize("close_time_s", [2.5, 2.8, 3.1])
-def test_takeover_after_a_disconnection_delays_no_stream_behind_a_narrow_link(close_time_s, capacity_factor):
+def test_takeover_after_a_disconnection_delays_no_stream_behind_a_narrow_link(
+    close_time_s, capacity_factor, has_remote_standby
+):
     """FA6. With the larger factor, the replay would keep the stream late for several seconds."""
     chain, pictures = RelayChain(2, [20.0, 20.0, capacity_factor, 20.0]), create_pictures(VIDEO, 16)
     chain.schedule_pictures(1, create_pictures(VIDEO, 16, phase=20))
+    chain.origin.core.set_standby_channels(9, {0} if has_remote_standby else set())
     main_pictures = [picture for picture in pictures if picture.time_s < close_time_s]
     chain.schedule_input(0, {"main": main_pictures, "backup": pictures}, close_time_s)
     chain.network.run_for(18)

@@ -91,6 +91,14 @@ def test_stall_of_both_encoders_is_reported_first_by_the_inactive_origin():
     assert not active.data_plane.is_flowing
 
 
+def test_inactive_origin_reports_a_resumed_publisher_as_starting_until_it_offers_it():
+    origin, states = OriginInput(OTHER_NODE), []
+    for end_time_s, fps in ((2, 30), (3, 0), (3.1, 30), (4.3, 30)):
+        origin.run_until(end_time_s, fps)
+        states.append((origin.data_plane.is_flowing, origin.data_plane.is_starting))
+    assert states == [(True, False), (False, False), (False, True), (True, False)]
+
+
 def test_recovered_encoder_of_the_inactive_main_origin_stands_by_and_keeps_its_timeout():
     origin = OriginInput(OTHER_NODE)
     origin.run_until(3, fps=30)

@@ -1,8 +1,7 @@
 """Planned operations and publishers' stalls are no failures."""
 
-from dataclasses import replace as replace_fields
-
 import copy
+from dataclasses import replace as replace_fields
 
 import pytest
 from msgspec.structs import replace

@@ -251,6 +251,8 @@ class ChannelInput:
             if not has_publisher:
                 self._numbering.end_segment()
             self._data_plane.set_publisher_state(self._channel, has_publisher)
+        for each in publishers:
+            each.source.has_backup = len(publishers) > 1
         silence_times_s = {each: self._get_report_deadline_s(each) for each in publishers}
         flowing = [each for each in publishers if now_s < silence_times_s[each]]
         is_active = plan.index == active_origin

@@ -458,7 +458,7 @@ class Origin:
             self.send_keepalive(channel, is_idle=False)
 
     def _is_backlog_expected(self, stream: _Stream, now_s: float) -> bool:
-        """If a publisher stands by at another origin, a stall causes a failover, whose tree needs the capacity."""
+        """If a publisher stands by only at another origin, a stall causes a failover, whose tree needs the capacity."""
         channel = stream.channel
         return (
             0 <= now_s - stream.source.stall_time_s < REPLAY_DURATION_S
@@ -466,7 +466,7 @@ class Origin:
             and not stream.is_end_pending
             and not self._node.overload.cpu.crowding_delay_s
             and self._node.plan.can_publish(channel.index)
-            and not self.has_standby_publisher(channel.index)
+            and (stream.source.has_backup or not self.has_standby_publisher(channel.index))
         )
 
     def send_keepalive(self, channel: Channel, is_idle: bool = True) -> None:
