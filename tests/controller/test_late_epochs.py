@@ -17,6 +17,7 @@ TIMELY = [EpochReceipt(1, 2, 10), EpochReceipt(2, 3, 110)]
 LATE = [EpochReceipt(1, 2, 5100), EpochReceipt(2, 3, 5110)]
 CUT_OFF = [EpochReceipt(1, 3, 111)]
 RESTARTED = [EpochReceipt(0, 2, 100), EpochReceipt(2, 3, 110)]
+RESTARTED_IN_OUTAGE = [EpochReceipt(0, 2, 5100), EpochReceipt(2, 3, 5110)]  # Its nodes had epoch 1 until then.
 
 
 def create_plan(epoch, price_per_mbps, reserved_kbps):
@@ -34,6 +35,12 @@ def create_plan(epoch, price_per_mbps, reserved_kbps):
         ((CUT_OFF, TIMELY), 100, 0),
         ((RESTARTED, RESTARTED), 100, 0),
         ((LATE, []), 10, 90),
+        pytest.param(
+            (RESTARTED_IN_OUTAGE, RESTARTED_IN_OUTAGE),
+            10,
+            0,
+            marks=pytest.mark.xfail(reason="U28", strict=True, raises=AssertionError),
+        ),
     ],
 )
 def test_epoch_is_charged_for_as_long_as_a_frontend_held_it(receipts, expected_duration_s, estimated_duration_s):

@@ -3,6 +3,8 @@
 import asyncio
 import shutil
 
+import pytest
+
 from tests.support.cluster import run_command
 from tests.support.operator import Deployment
 from tests.support.small_network import SmallNetwork, publish_at_rate, record_stream, restore_after_loss_of_all_disks
@@ -57,3 +59,24 @@ async def test_leases_and_history_outlast_a_leader_crash_and_a_restore(deploymen
     shutil.copy(directory / "order", exported / "trunks.csv")
     await operator.run_command("apply", exported)
     assert [lease["committed_mbps"] for lease in (await operator.fetch_json("status"))["leases"]] == [20, 20]
+
+
+async def test_removed_trunk_is_billed_until_its_term_ends(deployment: Deployment) -> None:
+    operator, trunks_path = deployment.operator, deployment.directory / "scenario" / "trunks.csv"
+
+    async def fetch_lease_ends():
+        status = await operator.fetch_json("status")
+        return {lease["target_site"]: lease["term_end_time_s"] for lease in status["leases"]}
+
+    async def has_both_terms():
+        return sum(map(bool, (await fetch_lease_ends()).values())) == 2
+
+    trunks_path.write_text(LEASED_TRUNKS)
+    await operator.run_command("apply", trunks_path.parent)
+    await wait_until(has_both_terms, TIMEOUT_S)
+    end_times_s = await fetch_lease_ends()
+    trunks_path.write_text(LEASED_TRUNKS.replace("hub,far,5,2,50,20 40,86400\n", ""))
+    bill = (await operator.fetch_json("apply", trunks_path.parent))["preview"]["after"]["bill"]
+    assert bill["origin"] + bill["trunk"] == pytest.approx(20 * 1 + 20 * 2)
+    assert await fetch_lease_ends() == end_times_s
+    assert (await operator.fetch_json("apply", trunks_path.parent, "--dry-run"))["changes"] == []

@@ -6,6 +6,7 @@ import numpy as np
 import pytest
 from msgspec.structs import replace
 
+from relaytree.controller.admin.topology_changes import retain_bound_trunks
 from relaytree.model.plan_delta import apply_delta, compute_delta, compute_snapshot, decode_delta, encode_delta
 from relaytree.model.reports import NodeReport
 from relaytree.model.sizing import Descriptor
@@ -218,6 +219,18 @@ def test_other_sizes_replace_a_lease_only_after_its_term():
     assert apply_tariff(driver, lease_sizes_mbps=(50,), min_term_s=100).leased_mbps == 10
     driver.settle(140)
     assert list_leased_rates_mbps(driver.results) == [10, 50]
+
+
+@pytest.mark.parametrize("sizes_mbps", [(10, 100), ()])
+def test_removed_trunk_carries_nothing_and_is_billed_until_its_term_ends(sizes_mbps):
+    driver = EngineDriver(create_leased_topology(lease_sizes_mbps=sizes_mbps, min_term_s=300), FEW_PAIRS, SETTINGS)
+    driver.settle()
+    cost, removal = get_lease(driver.plan).monthly_cost, replace(driver.plan.topology, trunks=())
+    driver.engine.set_topology(retain_bound_trunks(removal, driver.plan, driver.now_s))
+    assert driver.settle(280).refused_pairs == set(FEW_PAIRS)
+    assert (get_lease(driver.plan).reserved_mbps, compute_plan_bill(driver.plan).origin) == (0, pytest.approx(cost))
+    driver.settle(60)
+    assert (list_leases(driver.plan), retain_bound_trunks(removal, driver.plan, driver.now_s)) == ([], removal)
 
 
 def test_applied_term_binds_a_lease_that_is_in_use():

@@ -249,6 +249,7 @@ class AdminApi:
         current = compute_target_topology(base)
         requested = await asyncio.to_thread(topology_changes.parse_topology, files)
         topology = await asyncio.to_thread(topology_changes.merge_topology, current, requested)
+        topology = await asyncio.to_thread(topology_changes.retain_bound_trunks, topology, base, time.time())
         reserved_names = {endpoint.name for endpoint in (*self._config.planners, *self._config.frontends)}
         if conflicts := reserved_names & {node.name for node in topology.nodes}:
             raise InputError(f"node name {min(conflicts)!r} belongs to a planner or frontend")

@@ -10,6 +10,7 @@ from msgspec.structs import replace
 
 from relaytree.model.directives import Directives
 from relaytree.model.errors import InputError
+from relaytree.model.plan import Plan
 from relaytree.model.scenario_files import read_topology
 from relaytree.model.topology import MAX_CHANNEL_COUNT, MAX_NODE_COUNT, MAX_SITE_COUNT, Channel, Node, Site, Topology
 from relaytree.runtime.config import assign_node_addresses
@@ -75,6 +76,20 @@ def merge_topology(current: Topology, requested: Topology) -> Topology:
     merged = assign_node_addresses(Topology(sites, nodes, tuple(trunks), channels))
     _check_immutable_fields(current, merged)
     return merged
+
+
+def retain_bound_trunks(merged: Topology, plan: Plan, now_s: float) -> Topology:
+    """Keep each removed trunk whose term runs at the Unix time `now_s`, without capacity, so that it stays billed."""
+    bound_sites = {(source, target) for source, target, _, end_time_s in plan.leases.tolist() if end_time_s > now_s}
+    trunks = {
+        trunk.sites: replace(trunk, capacity_mbps=0.0, committed_mbps=0.0)
+        for trunk in plan.topology.trunks
+        if trunk.sites in bound_sites
+    } | {trunk.sites: trunk for trunk in merged.trunks}
+    positions = {trunk.sites: index for index, trunk in enumerate(plan.topology.trunks)}
+    return replace(
+        merged, trunks=tuple(sorted(trunks.values(), key=lambda each: positions.get(each.sites, len(positions))))
+    )
 
 
 def list_differences(current: Topology, merged: Topology) -> list[Difference]:
