@@ -9,17 +9,25 @@ from collections.abc import AsyncIterator
 from contextlib import aclosing, asynccontextmanager
 
 import aiohttp
+import msgspec
 import pytest
 
 from relaytree.client import Client, Frame, RequestError, decode_end
-from relaytree.model.records import MAX_FRAME_SIZE_BYTES, RECORD_HEADER, RecordKind, RecordParser, encode_record
+from relaytree.model.records import (
+    MAX_FRAME_SIZE_BYTES,
+    RECORD_HEADER,
+    LatePayload,
+    RecordKind,
+    RecordParser,
+    encode_record,
+)
 from relaytree.model.reports import NodeReport
 from relaytree.node.core.streams.feed import STALL_TIMEOUT_S
 from relaytree.node.ingest import channel_input
 from relaytree.node.ingest.mpegts import NULL_PACKET
 from relaytree.node.output.responses import ResponseGroup
 from relaytree.node.workers import pool
-from tests.support.fake_data_plane import FIRST_SEQUENCE, FakeDataPlane, ServedNode, serve_fake_node
+from tests.support.fake_data_plane import FIRST_SEQUENCE, FakeDataPlane, ServedNode, create_frame, serve_fake_node
 from tests.support.waiting import wait_until
 
 FRAMES_PATH = "/v1/channels/channel-1/frames"
@@ -131,6 +139,49 @@ async def test_frame_that_a_pause_interrupts_in_the_feed_is_not_written(origin, 
         origin.data_plane.publish_frame(0, b"stale", 0, time.time_ns() // 1000)
         kinds = [record.kind async for record in subscription if record.kind != RecordKind.KEEPALIVE]
     assert kinds == [RecordKind.END]
+
+
+@pytest.mark.parametrize("edge", [0], ids=["one_process"], indirect=True)
+@pytest.mark.parametrize("pause_s", [0.6, STALL_TIMEOUT_S + 1])
+@pytest.mark.parametrize("is_pause_in_write", [False, True], ids=["before_the_read", "after_the_feed"])
+async def test_direct_write_emits_no_backlog_as_live_after_a_pause(
+    origin, edge, monkeypatch, pause_s, is_pause_in_write
+) -> None:
+    """A steady stream of the relay process gets its frames in the call that receives them, without a command."""
+    queue, direct_write_count = edge.pool.local_worker.queue, 0
+    write_records = queue._write_records
+
+    def write_after_pause(data, records, is_immediate: bool) -> None:
+        nonlocal direct_write_count
+        direct_write_count += is_immediate
+        time.sleep(pauses_s.pop() if pauses_s else 0)
+        write_records(data, records, is_immediate)
+
+    def receive_frame(payload: bytes, ingest_time_s: float) -> None:
+        sequence = origin.data_plane.last_sequence = origin.data_plane.last_sequence + 1
+        edge.data_plane.receive_frame(sequence, create_frame(sequence, 1, payload, 0, ingest_time_s))
+
+    pauses_s: list[float] = []
+    monkeypatch.setattr(queue, "_write_records", write_after_pause)
+    viewer = Client("view-token", silence_timeout_s=30)
+    async with viewer, open_publisher(origin), viewer.subscribe(edge.url, "channel-1") as subscription:
+        await wait_until(lambda: receive_frame(b"live", time.monotonic()) or direct_write_count >= 3)
+        queue.flush_commands()
+        pause_time_s = time.monotonic()
+        if is_pause_in_write:
+            pauses_s.append(pause_s)
+        else:
+            time.sleep(pause_s)
+        for _ in range(5):
+            receive_frame(b"stale", pause_time_s)
+        receive_frame(b"last", time.monotonic())
+        is_late = False
+        async for record in subscription:
+            if record.kind == RecordKind.LATE:
+                is_late = msgspec.json.decode(record.payload, type=LatePayload).is_late
+            assert record.payload != b"stale" or (is_late and pause_s < STALL_TIMEOUT_S)
+            if record.payload == b"last":
+                break
 
 
 @pytest.mark.xfail(reason="K29", strict=True, raises=AssertionError)

@@ -1,6 +1,7 @@
 """The `Sink`s of the two response formats. They pass a stream's output to the worker that has its connection."""
 
 import asyncio
+import time
 from array import array
 from collections import Counter
 from collections.abc import Callable, Mapping
@@ -191,7 +192,9 @@ class ResponseGroup(SinkGroup):
         if self._separate_responses:
             self._write_to_separate_responses(frame)
         if self._id is not None:
-            fields = self._id, RECORD_OFFSET, len(frame) - RECORD_OFFSET, *self._read_frame_times_us(frame)
+            ingest_time_us, delay_bound_us = self._read_frame_times_us(frame)
+            sign = -1 if 1e6 * time.monotonic() - ingest_time_us > delay_bound_us else 1
+            fields = self._id, RECORD_OFFSET, len(frame) - RECORD_OFFSET, ingest_time_us, sign * delay_bound_us
             self._router.write_records(frame, array("q", fields))
 
     def write_cached_frames(self, sink: Sink, frames: Mapping[int, Buffer], sequences: range) -> None:

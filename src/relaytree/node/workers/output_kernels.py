@@ -178,9 +178,9 @@ def add_frames(
             return DEMOTE_GROUP, index
         frame = group.frames[group.frame_count % RING_LENGTH]
         frame[0], frame[1], frame[2] = get_array_address(record), size, int(1e6 * arrival_time_s)
-        ingest_time_us, delay_bound_us = records[index + 3], records[index + 4]
-        # The feed has marked a frame that was late at its arrival, so only its wait in the worker counts.
-        frame[3], frame[4] = frame[2] if frame[2] - ingest_time_us > delay_bound_us else ingest_time_us, delay_bound_us
+        ingest_time_us, delay_bound_us = records[index + 3], abs(records[index + 4])
+        # The feed has marked a frame that was late already, so only its wait in the worker counts.
+        frame[3], frame[4] = frame[2] if records[index + 4] < 0 else ingest_time_us, delay_bound_us
         group.frame_count += 1
         hold_s = batching_s - batching_s % group.frame_interval_s  # Only whole intervals add frames to a write.
         if (

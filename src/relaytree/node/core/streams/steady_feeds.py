@@ -23,7 +23,7 @@ from relaytree.node.interface import RECORD_OFFSET, Buffer
 from relaytree.node.timing import STALL_TIMEOUT_S
 
 # Takes a buffer and, for each frame in it: the `group_id` of its row, the offset and the size of its record, and in
-# microseconds its ingest time on this node's clock and its delay bound.
+# microseconds its ingest time on this node's clock and its delay bound. The bound of a late frame is negated.
 WriteRecords = Callable[[Buffer, "array[int]"], None]
 FRAME_FIELD_COUNT = 5
 
