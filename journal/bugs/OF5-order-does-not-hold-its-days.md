@@ -18,6 +18,8 @@ the fullest trunks rise. Today's rates are a start of the search, and the result
 | cost of those 17 | | 0.3 to 14% more |
 | cost of the other 33 | | the same, except one that costs 2% more |
 
+The orders for 51 further networks held their days too.
+
 **Cost.** Two first plans for each day and pass. Curlew's days 21 and 22 needed no raise.
 
 **Not covered.** A time at which no single rate is highest, but several sites behind one trunk are high together, unless it is its day's peak.

@@ -30,6 +30,8 @@ Leases over the order after 120 s with frames, for three backbones.
 | all 60 streams start at once, with all viewers present | 1.43, 1.68, 1.83 | 1.03, 1.20, 1.16 |
 | its late pairs, of 816 | 75, 85, 62 | 75, 398, 125 |
 
+With the real nodes on virtual time, two random networks went from 1.47 and 1.19 to 1.00 and 1.03.
+
 A lease without sizes then crept up in every epoch: the growth filled it, the links retained that rate, and retained rate counted as required. It no longer counts.
 
 **Cost.** On a full lease with a term, a planner outage during a growth refuses the joins above the steady forecast, and a new stream's first busy scene is late more often.
