@@ -418,7 +418,7 @@ def test_channel_list_leads_to_aligned_renditions_and_to_radio(tmp_path, clip_pa
 
 
 async def open_program_like_ffmpeg(session, clip_path):
-    """Load each rendition's playlist, and then its first two segments. Return the statuses and the first names."""
+    """Load each rendition's playlist, and then its first two segments in real time. Return their names and statuses."""
     for channel in "sport-high", "sport-low":
         session.publish(clip_path, channel)
     await asyncio.sleep(25)
@@ -426,18 +426,18 @@ async def open_program_like_ffmpeg(session, clip_path):
     async def open_program(edge):
         async with aiohttp.ClientSession(headers={"Range": "bytes=0-"}) as http:
             urls = await open_session(http, sources.get_index_url(session.cluster, edge, "sport"))
-            playlists = [parse_playlist((await fetch(http, url))[1].decode()) for url in urls]
-            return [
-                (segment.uri, (await fetch(http, urljoin(url, segment.uri)))[0])
-                for url, playlist in zip(urls, playlists, strict=True)
-                for segment in playlist.segments[-3:-1]
-            ]
+            playlists, answers = [parse_playlist((await fetch(http, url))[1].decode()) for url in urls], []
+            for url, playlist in zip(urls, playlists, strict=True):
+                for segment in playlist.segments[-3:-1]:
+                    answers.append((segment.uri, (await fetch(http, urljoin(url, segment.uri)))[0]))
+                    await asyncio.sleep(6)
+            return answers
 
     return await asyncio.gather(*map(open_program, sources.EDGES))
 
 
 def test_cold_edges_serve_the_listed_segments_of_a_program_with_long_gops(tmp_path):
-    clip_path = sources.encode_clip(tmp_path / "clip.ts", 50, f"{sources.VIDEO_OPTIONS} -g 150")
+    clip_path = sources.encode_clip(tmp_path / "clip.ts", 60, f"{sources.VIDEO_OPTIONS} -g 150")
     for answers in simulate(tmp_path, 10, open_program_like_ffmpeg, clip_path, keyframe_interval_s=6):
         assert [status for _, status in answers] == [200] * 4
         assert abs(int(answers[0][0].removesuffix(".ts")) - int(answers[2][0].removesuffix(".ts"))) <= 1
