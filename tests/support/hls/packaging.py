@@ -36,7 +36,7 @@ class Origin:
     def __init__(self, keyframe_interval_s=2, program_names=("sport", "sport"), fps=25):
         self._plan, programs, self._declaration = NodePlan("origin"), {}, (500, fps, keyframe_interval_s, 8)
         self.apply_programs(program_names)
-        self.numberings = [SegmentNumbering(self._plan, channel, programs) for channel in (0, 1)]
+        self.numberings = [SegmentNumbering(self._plan, channel, programs, lambda: self._now_us) for channel in (0, 1)]
         self.frames, self.publishers = ([], []), [object(), object()]
 
     def apply_programs(self, program_names):
@@ -47,8 +47,10 @@ class Origin:
         directory = encode_directory(Directory((Node("origin", 0, "origin", 1),), channels))
         self._plan.apply_update(NodeUpdate((self._plan.epoch or 0) + 1, "hash", None, directory=directory))
 
-    def publish(self, picture, time_s, channel=0, packet_count=1, payload=b""):
+    def publish(self, picture, time_s, channel=0, packet_count=1, payload=b"", delay_s=0.0):
+        """`delay_s` is the time for which the origin has retained the picture."""
         frames, time_us = self.frames[channel], round(1e6 * (START_TIME_S + time_s))
+        self._now_us = time_us + round(1e6 * delay_s)
         payload = (
             payload or TABLES * picture.is_keyframe + create_packet(0x100, 0, len(frames).to_bytes(4)) * packet_count
         )

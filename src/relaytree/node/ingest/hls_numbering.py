@@ -8,7 +8,9 @@ predecessor, and repeats no number of one that a partition keeps running. See jo
 """
 
 import math
+import time
 from collections import deque
+from collections.abc import Callable
 from dataclasses import dataclass, field
 from typing import NamedTuple
 
@@ -116,8 +118,14 @@ class Program:
 class SegmentNumbering:
     """One channel's. `programs` is by name, and common to the origin's channels."""
 
-    def __init__(self, plan: NodePlan, channel: int, programs: dict[str, Program]) -> None:
-        self._plan, self._channel, self._programs = plan, channel, programs
+    def __init__(
+        self,
+        plan: NodePlan,
+        channel: int,
+        programs: dict[str, Program],
+        read_time_us: Callable[[], int] = lambda: time.time_ns() // 1000,
+    ) -> None:
+        self._plan, self._channel, self._programs, self._read_time_us = plan, channel, programs, read_time_us
         self.audio = AudioTracker()  # It also needs the frames without a decoding time.
         self._program, self._program_name = Program(), ""
         self._timeline: _Timeline | None = None
@@ -210,7 +218,8 @@ class SegmentNumbering:
                 timeline.extend_boundaries(self._position_s, is_keyframe, self._target_duration_s)
         else:
             if timeline is None:
-                index = (time_us - _COUNTER_START_US) // _COUNTER_INTERVAL_US
+                # Not from `time_us`: the predecessor may have begun with its own copy of this retained keyframe.
+                index = (self._read_time_us() - _COUNTER_START_US) // _COUNTER_INTERVAL_US
                 index = max(index, program.last_segment_index + 1, self._segment_index + 1)
                 timeline = _Timeline(index, plan.epoch or 0, time_us, self._timestamp_s)
             else:

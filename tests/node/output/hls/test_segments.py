@@ -11,6 +11,7 @@ from relaytree.node.interface import RECORD_OFFSET, HistoryOutline
 from relaytree.node.output.hls import window
 from relaytree.node.output.hls.packager import Packager
 from relaytree.node.output.hls.playlists import PlaylistFormat
+from relaytree.node.stamps import split_frame
 from relaytree.node.workers.hls_messages import NO_POSITION
 from relaytree.runtime.http import HttpError
 from tests.support.hls.clients import check_recordings, parse_playlist
@@ -338,6 +339,15 @@ def test_segment_whose_audio_outlasts_its_video_is_a_gap_for_chromium(stop_s, is
     frames = Origin().publish_all(pictures)
     assert ("#EXT-X-GAP" in record_edge(frames, playlist_name="segments.m3u8").playlists[-1][1]) == is_gap
     assert "GAP" not in record_edge(frames).playlists[-1][1]
+
+
+def test_origin_that_takes_over_within_its_predecessors_first_gop_repeats_no_number():
+    origin, successor = Origin(), Origin()
+    origin.publish_all(list_pictures(0.6))
+    for index, picture in enumerate(list_pictures(1)):
+        successor.publish(picture, index / 25, delay_s=max(0.6 - index / 25, 0))
+    first, second = (split_frame(each.frames[0][0])[1] for each in (origin, successor))
+    assert second.segment_index > first.segment_index and second.discontinuity_index > first.discontinuity_index
 
 
 @pytest.mark.xfail(reason="U5", strict=True, raises=AssertionError)
