@@ -7,6 +7,7 @@ from msgspec.structs import replace
 
 from relaytree.model.topology import Channel
 from relaytree.planning.settings import PlannerSettings, Protection
+from tests.support.admission_sequences import AdmissionSequence
 from tests.support.planning import EngineDriver, create_channel, create_topology, create_trunk
 
 
@@ -58,3 +59,13 @@ def test_far_viewer_keeps_no_near_one_off_their_trunk(is_running, capacity_mbps)
         driver.settle()
     driver.set_viewers([(0, 1), (0, 2)], 1)
     assert (0, 1) in driver.settle().served_pairs
+
+
+def test_pair_that_gets_freed_capacity_has_failure_spare_or_counts_as_unprotected():
+    AdmissionSequence(71750).run_steps(12)
+
+
+@pytest.mark.xfail(reason="AS2", strict=True, raises=AssertionError)
+def test_returned_origin_keeps_no_live_pair_out_for_channels_without_a_publisher(monkeypatch):
+    monkeypatch.setattr("relaytree.planning.routing.packing._MAX_MIGRATION_STEP_COUNT", 300_000)
+    AdmissionSequence(71774).run_steps(11)

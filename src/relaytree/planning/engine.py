@@ -654,8 +654,11 @@ class PlanningEngine:
         planner.descriptors.restore_declarations(is_retry_due=Cause.INTERVAL in causes)
         self._update_origins(causes, now_s)
         if has_free_capacity or (Cause.DEMAND in causes and Cause.BLOCKED not in causes):
+            unserved_count = self._count_unserved_pairs()
             with planner.precedence.hold_capacity_unless_repairing():
                 planner.resolver.retry_congested_channels()
+            # Like new pairs, those that are served only now require failure spare.
+            planner.demand.changed_pair_count += max(unserved_count - self._count_unserved_pairs(), 0)
         elif Cause.DEMAND in causes and len(planner.resolver.find_congested_channels()):
             self._schedule.add_cause(Cause.DEMAND)  # The blocked viewers come first.
             self._review_refusals()
