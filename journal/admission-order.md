@@ -50,6 +50,23 @@ Seeds 40000 to 40399 then kept the invariants. All these searches had a 67th of 
 
 These runs precede the last corrections of the hold and the failover. Ten times the size was not measured.
 
+## True protection, and the offline commands
+
+The sequences now also check after each step that `unprotected_pair_count` covers every stream without a backup path. That found [AS1](bugs/AS1-late-pair-lacks-spare.md), and the same seeds showed
+[AS2](bugs/AS2-returned-origin-keeps-idle-pairs.md). After the fix of AS1, 578 of 580 new sequences kept the invariants, with the short step budget. In seeds 73084 and 73366, a cut of 1 s ends a stream.
+Both fail before these changes too, and were not traced: known issue AS3. They may be the first limit below.
+
+With the fixes of AD1, CP11, CP14, OF2, OF4, OF7, OF10 and OF13, curlew's bill with live VBR for 70 s stayed at 1.582 times its bound (59,597), in one run without an overloaded link.
+`benchmarks.planning_times curlew` ran four times beside the earlier code, on a busy host:
+
+| | before | after |
+| --- | --- | --- |
+| first plan | 4.21 to 4.56 s | 4.17 to 4.57 s |
+| full plan | 0.68 to 0.73 s | 0.69 to 0.79 s |
+| epoch for 24 s of demand | 77 to 93 ms | 75 to 85 ms |
+| repair of the busiest relay | 84 to 128 ms | 113 to 129 ms |
+| repair of the largest site | 0.38 to 0.42 s | 0.35 to 0.40 s |
+
 ## Limits
 
 - Repairs can fill the path of a stream that found no detour. At the heal it then waits for their moves, and can end (seed 20092).
