@@ -2,6 +2,7 @@
 
 from dataclasses import replace
 
+import msgspec
 import numpy as np
 import pytest
 
@@ -10,7 +11,7 @@ from relaytree.testbed.checker.observations import Observations
 from relaytree.testbed.checker.promises.hls import check_hls_viewers
 from relaytree.testbed.checker.violations import Kind
 from relaytree.testbed.history.clients import HlsFailure
-from relaytree.testbed.history.manifest import LoadSettings
+from relaytree.testbed.history.manifest import AppliedFault, AppliedOperation, LoadSettings
 from relaytree.testbed.history.run import read_run_history
 from tests.support.cluster import assert_passed
 from tests.support.hls import sources
@@ -105,3 +106,59 @@ def test_checker_finds_damaged_history(run_directory, damage, expected_kind):
     history = read_run_history(run_directory)
     damage(list_viewers(history)[0])
     assert {violation.kind for violation in check_hls_viewers(Observations(history))} == {expected_kind}
+
+
+def refuse_for_capacity(viewer):
+    viewer.failures.append(HlsFailure(viewer.end_time_s - 1, viewer.edge, 503, "capacity"))
+
+
+def fail_request(viewer):
+    viewer.failures.append(HlsFailure(viewer.end_time_s - 1, viewer.edge, 404, "not_found"))
+
+
+def check_with_fault(history, action, target, age_s):
+    """Return the kinds of violation if `target` had a fault or an operation `age_s` before the run's end."""
+    times_s, (kind, name) = (history.manifest.end_time_s - age_s + each for each in (0, 0.1)), target.split(":")
+    if action == "drain":
+        operations = (AppliedOperation(action, target, *times_s),)
+        history = replace(history, manifest=msgspec.structs.replace(history.manifest, operations=operations))
+    else:
+        history.faults.append(AppliedFault(action, target, *times_s, **{f"{kind}s": (name,)}))
+    return {violation.kind for violation in check_hls_viewers(Observations(history))}
+
+
+@pytest.mark.parametrize(
+    ("damage", "expected_kind"),
+    [
+        (mark_gap, Kind.GAP),
+        (stop_early, Kind.STALL),
+        (delay_parts, Kind.DELAY),
+        (refuse_for_capacity, Kind.FEASIBLE_REFUSAL),
+        (fail_request, Kind.WRONG_ANSWER),
+    ],
+)
+@pytest.mark.parametrize(
+    ("action", "target", "age_s", "is_excused"),
+    [
+        pytest.param("pause", "node:origin-1", 2, True, id="fault upstream"),
+        pytest.param("pause", "node:origin-1", 8, False, id="earlier fault upstream"),
+        pytest.param("pause", "node:origin-2", 2, False, id="fault elsewhere"),
+        pytest.param("pause", "planner:planner-1", 2, False, id="planner fault"),
+        pytest.param("drain", "node:origin-2", 2, False, id="operation"),
+    ],
+)
+def test_only_a_recent_fault_upstream_excuses_damage(
+    run_directory, damage, expected_kind, action, target, age_s, is_excused
+):
+    history = read_run_history(run_directory)
+    damage(list_viewers(history)[0])
+    assert check_with_fault(history, action, target, age_s) == (set() if is_excused else {expected_kind})
+
+
+@pytest.mark.parametrize(("wait_s", "expected_kinds"), [(1.9, set()), (2.2, {Kind.SLOW_ANSWER})])
+def test_session_of_a_running_publication_starts_within_two_seconds(run_directory, wait_s, expected_kinds):
+    history = read_run_history(run_directory)
+    viewer = list_viewers(history)[0]
+    del viewer.parts[:-3]
+    viewer.start_time_s = viewer.parts[0].list_time_s - wait_s
+    assert {violation.kind for violation in check_hls_viewers(Observations(history))} == expected_kinds

@@ -25,6 +25,17 @@ def test_late_record_is_required_within_one_second_and_excuses_nothing(history, 
     assert history.check() == UNEXCUSED_KINDS | expected
 
 
+@pytest.mark.parametrize(("timely_duration_s", "expected"), [(0.1, {"silent_lateness"}), (0.7, set())])
+def test_a_few_timely_frames_do_not_restart_the_deadline_of_a_late_record(history, timely_duration_s, expected):
+    history.has_late_records = True
+    start, end = history.east.get_index(3), history.east.get_index(4.6 + timely_duration_s)
+    for frame in history.east.frames[start:end]:  # The delay alternates around the bound of 400 ms.
+        frame.time_s += 0.34 if 3.8 <= frame.time_s < 3.8 + timely_duration_s else 0.36
+    for frame in history.east.frames[end:]:
+        frame.time_s += 0.33
+    assert history.check() - UNEXCUSED_KINDS == expected
+
+
 def test_late_record_on_a_timely_stream_is_rejected(history):
     for time_s, is_late, delay_ms in ((3, True, 16_000), (3.2, False, 50)):
         record = LateRecord(START_TIME_S + time_s, history.east.get_index(time_s), is_late, delay_ms)

@@ -76,17 +76,6 @@ def test_stop_of_the_only_origin_excuses_a_gap_until_two_seconds_after_its_exit(
     assert history.check() == expected
 
 
-@pytest.mark.parametrize(
-    ("capacity_mbps", "time_s", "expected"), [(80, 6, {"delay"}), (4, 6, set()), (4, 18, {"delay"})]
-)
-def test_backlog_excuses_delay_only_for_ten_seconds_on_a_full_path(history, capacity_mbps, time_s, expected):
-    trunks = tuple(replace(trunk, capacity_mbps=capacity_mbps) for trunk in TOPOLOGY.trunks)
-    history.topology = replace(TOPOLOGY, trunks=trunks)
-    add_operation(history, "stall", "channel:news", 5, 6)
-    history.west.hold_frames(time_s, time_s + 0.9)
-    assert check_with_scheduled_operation(history, Operation(5, "stall", "channel:news", 1)) == expected
-
-
 @pytest.mark.parametrize(("reserved_kbps", "expected"), [(40_000, {"delay"}), (3_000, set())])
 def test_backlog_without_planners_excuses_delay_only_beyond_the_reservation(history, reserved_kbps, expected):
     history.save_epoch(2, 1, dict.fromkeys(TREE, reserved_kbps))
@@ -101,14 +90,62 @@ def test_backlog_without_planners_excuses_delay_only_beyond_the_reservation(hist
     assert check_with_scheduled_operation(history, Operation(5, "stall", "channel:news", 1)) == expected
 
 
-@pytest.mark.parametrize(("has_fault", "expected"), [(False, False), (True, True)])
-def test_backlog_does_not_extend_the_deadline_after_a_fault(history, has_fault, expected):
-    history.topology = replace(TOPOLOGY, trunks=tuple(replace(trunk, capacity_mbps=4) for trunk in TOPOLOGY.trunks))
+def set_trunk_capacities(history, west_mbps, detour_mbps):
+    capacities_mbps = {(0, 2): west_mbps, (1, 2): detour_mbps}
+    trunks = tuple(replace(each, capacity_mbps=capacities_mbps.get(each.sites, 80)) for each in TOPOLOGY.trunks)
+    channels = (replace(TOPOLOGY.channels[0], bitrate_kbps=1750),)
+    history.topology = replace(TOPOLOGY, trunks=trunks, channels=channels)
+
+
+def check_with_stall(history):
+    """The publisher stalls from 5 to 6 s. The backlog has up to 2.3 Mbit, and live frames take 1.925 Mbit/s."""
     add_operation(history, "stall", "channel:news", 5, 6)
+    return check_with_scheduled_operation(history, Operation(5, "stall", "channel:news", 1))
+
+
+@pytest.mark.parametrize(
+    ("capacity_mbps", "time_s", "expected"),
+    [(10, 6, {"delay"}), (3.5, 6.5, set()), (3.5, 8.1, {"delay"}), (2, 14, set()), (2, 18, {"delay"})],
+)
+def test_backlog_excuses_delay_only_until_free_capacity_can_have_carried_it(history, capacity_mbps, time_s, expected):
+    set_trunk_capacities(history, capacity_mbps, 1)
+    history.west.hold_frames(time_s, time_s + 0.9)
+    assert check_with_stall(history) - {"keyframe_delay"} == expected
+
+
+@pytest.mark.parametrize(
+    ("capacity_mbps", "detour_mbps", "expected"), [(2, 1, set()), (2.5, 1, {"interruption"}), (2, 20, {"interruption"})]
+)
+def test_backlog_excuses_an_end_only_if_no_path_carries_it_in_ten_seconds(
+    history, capacity_mbps, detour_mbps, expected
+):
+    set_trunk_capacities(history, capacity_mbps, detour_mbps)
+    history.west.end(7, 7.1)
+    history.west.request.reason, history.west.request.message = "capacity", "3 Mbit/s required"
+    assert check_with_stall(history) - {"missing_evidence"} == expected
+
+
+@pytest.mark.parametrize(("time_s", "expected"), [(7, set()), (9, {"feasible_refusal"})])
+def test_backlog_excuses_refusals_only_until_free_capacity_can_have_carried_it(history, time_s, expected):
+    set_trunk_capacities(history, 3.5, 1)
+    history.refuse("west-1", time_s)
+    assert check_with_stall(history) == expected
+
+
+@pytest.mark.parametrize(("has_fault", "expected"), [(False, set()), (True, {"stall"})])
+def test_backlog_does_not_extend_the_deadline_after_a_fault(history, has_fault, expected):
+    set_trunk_capacities(history, 2, 1)
     if has_fault:
-        history.add_fault("pause", "node:origin", 7, 0.1)
+        history.add_fault("pause", "node:origin", 8, 0.1)
+    for frame in history.west.frames[history.west.get_index(6) : history.west.get_index(12)]:
+        frame.time_s = min(frame.time_s + 0.5, 12)
+    assert check_with_stall(history) == expected
+
+
+def test_backlog_excuses_no_silent_stall(history):
+    set_trunk_capacities(history, 2, 1)
     history.west.hold_frames(7, 10)
-    assert ("stall" in check_with_scheduled_operation(history, Operation(5, "stall", "channel:news", 1))) == expected
+    assert check_with_stall(history) == {"stall"}
 
 
 def test_operation_that_was_not_applied_is_missing_evidence(history):

@@ -45,9 +45,9 @@ def test_viewer_of_dead_edge_is_live_at_another_within_two_seconds(history, resu
 
 @pytest.mark.parametrize(
     ("stall_time_s", "resume_time_s", "is_late"),
-    [(4.5, 7.9, False), (4.5, 8.1, True), (3, 7.1, True), (7.05, 7.1, True)],
+    [(6, 7.8, False), (6, 8.0, True), (4.5, 7.1, True), (3, 7.1, True), (7.05, 7.1, True)],
 )
-def test_failover_deadline_omits_only_the_time_of_a_publishers_stall(history, stall_time_s, resume_time_s, is_late):
+def test_failover_deadline_waits_only_for_a_stall_that_spans_it(history, stall_time_s, resume_time_s, is_late):
     add_failover(history, resume_time_s)
     directory, stall = history.write() / "scenario", Operation(stall_time_s, "stall", "channel:news", 1.5)
     write_scenario(dataclasses.replace(read_scenario(directory), operations=(stall,)), directory)

@@ -70,16 +70,17 @@ def find_feasible_path(
     outages: tuple[Outage, ...],
     capacity: Capacity,
     drained: DrainedResources,
+    extra_kbps: float = 0.0,
 ) -> list[int] | None:
     """Return nodes from the origin to `edge` that avoid `outages`, over existing subscriptions and new branches.
 
-    No new branch leaves a `drained` node or passes a `drained` trunk.
+    No new branch leaves a `drained` node or passes a `drained` trunk. Each has `extra_kbps` to spare.
     """
     start_times_s: list[float] = [math.floor(time_s)]
     if capacity is Capacity.RESERVED:
         start_times_s.append(round(time_s - _REPAIR_RETRY_S, 1))
     graphs = (_create_graph(observations, time_s, outages, capacity, drained) for time_s in start_times_s)
-    return next(filter(None, (graph.find_path(channel, edge) for graph in graphs)), None)
+    return next(filter(None, (graph.find_path(channel, edge, extra_kbps) for graph in graphs)), None)
 
 
 class _Graph:
@@ -115,9 +116,9 @@ class _Graph:
             for edges in observations.faults.site_edges
         ]
 
-    def find_path(self, channel: int, edge: int) -> list[int] | None:
+    def find_path(self, channel: int, edge: int, extra_kbps: float) -> list[int] | None:
         observations, nodes = self._observations, self._observations.topology.nodes
-        required_kbps = _compute_required_kbps(observations, [channel])
+        required_kbps = _compute_required_kbps(observations, [channel]) + extra_kbps
         max_delay_ms = observations.topology.channels[channel].delay_bound_ms * (1 - _QUEUE_DELAY_SHARE)
         # A new link ends at `edge` itself, or at the edge of its site that has the most spare egress.
         link_targets = self._relays.copy()
@@ -161,23 +162,36 @@ class _Graph:
 _create_graph = lru_cache(maxsize=1024)(_Graph)
 
 
-def can_carry_backlog(
-    observations: Observations, channel: int, link: LinkKey, start_time_s: float, end_time_s: float, capacity: Capacity
-) -> bool:
-    """Return whether `capacity` on `link` carries in time the frames that a stall has held back."""
-    topology, drain_time_s = observations.topology, observations.topology.channels[channel].delay_bound_ms / 1000
-    backlog_kbit = _compute_required_kbps(observations, [channel]) * (end_time_s - start_time_s)
-    usage = _measure_usage(observations, math.floor(start_time_s) - 1)
-    free_kbps: list[float]
+def compute_free_kbps(
+    observations: Observations, channel: int, link: LinkKey, time_s: float, capacity: Capacity
+) -> float:
+    """Return the unused reservation of `link` just before `time_s`, plus the rest of `capacity`."""
+    topology, usage = observations.topology, _measure_usage(observations, math.floor(time_s) - 1)
+    used_kbps = _compute_required_kbps(observations, {channel, *usage.link_channels[link]})
+    unused_kbps = max(0, usage.reserved_kbps[link[0]].get(link[1], 0) - used_kbps)
     if capacity is Capacity.RESERVED:
-        used_kbps = _compute_required_kbps(observations, {channel, *usage.link_channels[link]})
-        free_kbps = [usage.reserved_kbps[link[0]].get(link[1], 0) - used_kbps]
-    else:
-        taken_kbps, sites = usage.taken_kbps[capacity], (topology.nodes[link[0]].site, topology.nodes[link[1]].site)
-        free_kbps = [topology.nodes[link[0]].egress_mbps * 1000 - taken_kbps[link[0]]]
-        trunks = (trunk for trunk in topology.trunks if trunk.sites == sites)
-        free_kbps += [trunk.capacity_mbps * 1000 - taken_kbps[sites] for trunk in trunks]
-    return min(free_kbps) * _QUEUE_DELAY_SHARE * drain_time_s >= backlog_kbit
+        return unused_kbps
+    taken_kbps, sites = usage.taken_kbps[capacity], (topology.nodes[link[0]].site, topology.nodes[link[1]].site)
+    free_kbps = [topology.nodes[link[0]].egress_mbps * 1000 - taken_kbps[link[0]]]
+    free_kbps += [trunk.capacity_mbps * 1000 - taken_kbps[sites] for trunk in topology.trunks if trunk.sites == sites]
+    return unused_kbps + min(free_kbps)
+
+
+def compute_link_delay_s(observations: Observations, link: LinkKey) -> float:
+    topology = observations.topology
+    sites = topology.nodes[link[0]].site, topology.nodes[link[1]].site
+    delays_ms = (trunk.delay_ms for trunk in topology.trunks if trunk.sites == sites)
+    return (next(delays_ms, topology.sites[sites[0]].local_delay_ms) + _HOP_DELAY_MS) / 1000
+
+
+def compute_backlog_kbit(observations: Observations, channel: int, stall_duration_s: float) -> float:
+    """Return an upper bound of the frames that a stall holds back."""
+    load, specification = observations.manifest.load, observations.topology.channels[channel]
+    duration_s, burst_kbit = _RATE_MARGIN * stall_duration_s, specification.keyframe_size_bytes / BYTES_PER_KBIT
+    if not load.is_periodic:
+        duration_s += min(_VIDEO_RATE_EXCESS * stall_duration_s, _VIDEO_BURST_S)
+        burst_kbit = _compute_video_burst_kbit(observations, channel)
+    return max(1.0, load.bitrate_factor) * (specification.bitrate_kbps * duration_s + burst_kbit)
 
 
 def _compute_required_kbps(observations: Observations, channel_indexes: Collection[int]) -> int:

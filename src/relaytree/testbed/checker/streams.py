@@ -13,7 +13,7 @@ from numpy.typing import NDArray
 
 from relaytree.model.errors import InputError
 from relaytree.model.records import KEYFRAME_FLAG
-from relaytree.testbed.checker.backlogs import find_backlog_intervals_s
+from relaytree.testbed.checker.backlogs import find_backlogs
 from relaytree.testbed.checker.observations import Observations
 from relaytree.testbed.checker.timelines.faults import RECOVERY_LIMIT_S, Outage
 from relaytree.testbed.checker.violations import Kind, Violation
@@ -21,7 +21,7 @@ from relaytree.testbed.history.clients import GapRecord, ViewerRequest
 from relaytree.testbed.history.tables import RECEIVED_FRAMES, group_rows
 
 REPLAY_BUFFER_S = 3.0
-_NO_FRAMES = np.empty(0, RECEIVED_FRAMES.dtype)
+NO_FRAMES = np.empty(0, RECEIVED_FRAMES.dtype)
 
 
 class FrameIdentity(NamedTuple):
@@ -49,11 +49,11 @@ class Pair:
         # A stop by SIGTERM is no failure, unless it leaves the pair without a path.
         self.avoidable_stops = list(filter(self._is_avoidable_stop, outages))
         self.upstream_outages = [outage for outage in outages if outage not in self.avoidable_stops]
-        self.backlog_intervals_s = list(find_backlog_intervals_s(observations, channel, edge))
+        self.backlogs = list(find_backlogs(observations, channel, edge))
         self.streams: list[Stream] = []
 
     def is_behind_backlog(self, time_s: float) -> bool:
-        return any(start_time_s <= time_s <= end_time_s for start_time_s, end_time_s in self.backlog_intervals_s)
+        return any(each.start_time_s <= time_s <= each.end_time_s for each in self.backlogs)
 
     def _is_avoidable_stop(self, outage: Outage) -> bool:
         if not outage.fault.is_planned:
@@ -219,7 +219,7 @@ def read_pairs(observations: Observations) -> Iterator[Pair]:
     """Yield every pair that was requested. Only one worker's frames are in memory at a time."""
     for name, worker in observations.history.workers.items():
         path = RECEIVED_FRAMES.get_path(observations.history.directory, name)
-        rows = RECEIVED_FRAMES.read_rows(path) if path.exists() else _NO_FRAMES
+        rows = RECEIVED_FRAMES.read_rows(path) if path.exists() else NO_FRAMES
         frames_by_request = dict(group_rows(rows, rows["request"]))
         requests_by_channel: dict[int, list[ViewerRequest]] = defaultdict(list)
         for request in worker.requests:
@@ -228,7 +228,7 @@ def read_pairs(observations: Observations) -> Iterator[Pair]:
             pairs = {edge: Pair(observations, name, channel, edge) for edge in {request.edge for request in requests}}
             last_streams: dict[tuple[int, int], Stream] = {}  # By the viewer's pair in demand.csv.
             for request in requests:
-                frames = frames_by_request.pop(request.number, _NO_FRAMES)
+                frames = frames_by_request.pop(request.number, NO_FRAMES)
                 if request.gaps and request.gaps[-1].frame_count > len(frames):
                     raise InputError(f"{path} is missing or truncated: it lacks frames of request {request.number}")
                 previous_stream = last_streams.get(request.get_demand_pair()) if request.is_retry else None

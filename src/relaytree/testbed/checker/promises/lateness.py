@@ -9,21 +9,24 @@ from relaytree.testbed.checker.violations import Kind, Violation
 
 ANNOUNCEMENT_LIMIT_S = 1.0
 LATENESS_LIMIT_S = 10.0
+_MIN_TIMELY_DURATION_S = 0.5  # Timely frames of a shorter period do not restart `ANNOUNCEMENT_LIMIT_S`.
 
 
 def check_announcement(stream: Stream) -> Iterator[Violation]:
-    """Consecutive frames exceed the bound for at most `ANNOUNCEMENT_LIMIT_S` without a `late` record in effect."""
+    """Frames exceed the bound for at most `ANNOUNCEMENT_LIMIT_S` without a `late` record in effect."""
     if not stream.pair.observations.history.workers[stream.pair.worker_name].has_late_records:
         return
     is_announced, times_s = np.zeros(len(stream.is_live), bool), stream.receive_times_s
     for record in stream.request.late_records:
         is_announced[record.frame_count :] = record.is_late
-    is_silent = ~(stream.is_live | is_announced)
-    for start, stop in np.flatnonzero(np.diff(is_silent, prepend=False, append=False)).reshape(-1, 2):
-        start_time_s, end_time_s = times_s[start], times_s[stop - 1]
+    indexes = np.flatnonzero(~(stream.is_live | is_announced))
+    is_restart = (np.diff(indexes) > 1) & (np.diff(times_s[indexes]) > _MIN_TIMELY_DURATION_S)
+    is_restart |= np.diff(np.cumsum(is_announced)[indexes]) > 0
+    for late_indexes in filter(len, np.split(indexes, np.flatnonzero(is_restart) + 1)):
+        start_time_s, end_time_s = times_s[late_indexes[0]], times_s[late_indexes[-1]]
         if end_time_s > start_time_s + ANNOUNCEMENT_LIMIT_S + _sum_pauses_s(stream.pair, start_time_s, end_time_s):
             message = (
-                f"{stop - start} frames took up to {1000 * stream.delays_s[start:stop].max():.0f} ms for "
+                f"{len(late_indexes)} frames took up to {1000 * stream.delays_s[late_indexes].max():.0f} ms for "
                 f"{end_time_s - start_time_s:.3f} s without a late record; "
                 f"delay_bound_ms is {1000 * stream.pair.delay_bound_s:g}"
             )

@@ -24,6 +24,10 @@ def check_stalls(stream: Stream) -> Iterator[Violation]:
     pair, request = stream.pair, stream.request
     is_live = stream.is_live.copy()
     is_live[:1] = True
+    for backlog in pair.backlogs:  # Its late frames count, until a fault sets the deadline.
+        fault_times_s = (each.start_time_s for each in pair.upstream_outages)
+        last_time_s = min([backlog.end_time_s, *(each for each in fault_times_s if each > backlog.start_time_s)])
+        is_live |= (backlog.start_time_s <= stream.receive_times_s) & (stream.receive_times_s <= last_time_s)
     times_s, send_times_s = stream.receive_times_s[is_live], stream.send_times_s[is_live]
     if request.keepalive_times_s:
         keepalive_times_s = stream.get_idle_keepalive_times_s()
@@ -45,8 +49,7 @@ def check_stalls(stream: Stream) -> Iterator[Violation]:
 def _compute_deadline_s(pair: Pair, send_time_s: float, receive_time_s: float) -> float:
     """Return the deadline after a live frame: 2 s from the fault that stopped the stream, or else from its arrival.
 
-    A fault that begins during the stall does not extend it, unless it pauses the edge. A publisher's backlog
-    extends it only if no fault has stopped the stream.
+    A fault that begins during the stall does not extend it, unless it pauses the edge.
     """
     extension_s = max(0.0, pair.frame_period_s - _NORMAL_FRAME_PERIOD_S)
     next_frame_time_s = receive_time_s + extension_s + _NORMAL_FRAME_PERIOD_S
@@ -61,9 +64,6 @@ def _compute_deadline_s(pair: Pair, send_time_s: float, receive_time_s: float) -
         first_time_s, last_time_s = pair.get_recovery_window_s(pause)
         if send_time_s < pause.end_time_s and first_time_s <= deadline_s:
             deadline_s = max(deadline_s, last_time_s + extension_s)
-    for start_time_s, end_time_s in () if times_s else pair.backlog_intervals_s:
-        if start_time_s <= deadline_s:
-            deadline_s = max(deadline_s, end_time_s)
     return pair.extend_deadline_s(deadline_s)
 
 
@@ -86,7 +86,9 @@ def check_interruption(stream: Stream) -> Iterator[Violation]:
         evidence = find_obligation(stream)
         is_below_stop = any(stop in recent_outages for stop in pair.avoidable_stops)
         is_excused = not evidence and (is_cut_off or is_below_slowdown or is_below_stop or pair.is_recovering(time_s))
-        is_excused |= request.reason in RESOURCE_REASONS and pair.is_behind_backlog(time_s)
+        is_excused |= request.reason in RESOURCE_REASONS and any(
+            each.permits_end and each.start_time_s <= time_s <= each.end_time_s for each in pair.backlogs
+        )
         is_excused |= not evidence and request.reason == "capacity" and _may_be_preempted(pair, time_s)
         description = f"{evidence}, but the edge ended the stream" if evidence else "the edge ended the stream"
     else:

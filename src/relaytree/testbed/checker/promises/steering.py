@@ -37,7 +37,7 @@ def check_failovers(stream: Stream) -> Iterator[Violation]:
         deadline_s = kills[0].start_time_s + RECOVERY_LIMIT_S + observations.clock_offset_s
         for start_time_s, end_time_s in observations.operations.list_stalls_s(pair.channel):
             if start_time_s < deadline_s:  # No live frame exists while the publisher stalls.
-                deadline_s += max(0.0, end_time_s - max(start_time_s, kills[0].start_time_s))
+                deadline_s = max(deadline_s, end_time_s + pair.delay_bound_s + observations.clock_offset_s)
         later_streams = streams[index + 1 :]
         live_times_s = (time_s for each in later_streams for time_s in each.receive_times_s[each.is_live][:1])
         live_time_s = next(live_times_s, stream.request.end_time_s)

@@ -150,6 +150,11 @@ class FaultTimeline:
         grants = (origin for grant_time_s, origin in reversed(self._origin_grants[channel]) if grant_time_s <= time_s)
         return next(grants, self._topology.channels[channel].origin)
 
+    def list_origin_change_times_s(self, channel: int) -> list[float]:
+        """Return when an origin granted its first subscription after one of the other origin."""
+        grants = [(0.0, self._topology.channels[channel].origin), *self._origin_grants[channel]]
+        return [time_s for (_, previous), (time_s, origin) in pairwise(grants) if origin != previous]
+
     @cached_property
     def _origin_grants(self) -> defaultdict[int, list[tuple[float, int]]]:
         channel_indexes = {channel.name: index for index, channel in enumerate(self._topology.channels)}
