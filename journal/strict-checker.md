@@ -86,3 +86,48 @@ origin was heard.
 A restarted replica voted after about 0.5 s already; the rest of the 2.6 s was its worker, which started only then. The worker
 now starts before the planner's imports (0.45 s less), and `scripts/install` compiles bytecode (0.23 s less). The worker
 alone takes 1.7 s: 0.8 s of imports, and 0.9 s in which numba builds its registries and loads 37 kernels.
+
+## HLS, backlogs and fixed seeds (U31, U12, U32)
+
+A review of the checker against the promises found three more excuses. Each new rule has a history that it rejects; the former checker passes 29 of them.
+
+| rule | before | now |
+| --- | --- | --- |
+| HLS gaps, delay and errors | any fault, planner fault or operation in the cluster, for 10 s | the recovery window of a fault upstream of that edge, as for records. A 503 goes through `obligations.py`. |
+| an HLS session's first part | 10 s | 2 s, unless the origin has no history yet |
+| lateness behind a backlog | 10 s, unless each link carried 2.6 times the backlog in 100 ms | until the fullest link can have carried it |
+| an `end` behind a backlog | the same 10 s | only if neither its path nor a detour carries it in 10 s |
+| silence behind a backlog | the same 10 s | late frames must arrive every 2 s, and live ones 2 s after a fault |
+| `viewer_failover` | 2 s plus the whole stall | 2 s, or the end of a stall that spans that deadline |
+| `silent_lateness` | one timely frame restarted the second | only 0.5 s of them do |
+| CI's fault seeds | only safety rules | a violation needs the trigger of a known issue, and six seeds without any trigger keep every promise |
+
+**What the rules found**, in stored runs of 71e9c119:
+
+| runs | newly rejected |
+| --- | --- |
+| 56 seeds of `search`, 14 with only stalls, and about 490 runs of the test suite | none |
+| 34 seeds with half of the channels as HLS, on short and ample trunks | 6. In five, a switchover lists the former origin's last part 0.5 s after its frames (SW5). In one, an edge that had lost a channel waited 5 s for new segments (U4). |
+
+Two of those HLS seeds broke `order` with both checkers: a second change of origin within 3 s reused a segment's number (U5). No search had played HLS before.
+
+**Fixed seeds.** A list of the violations of each seed was rejected, because any change of timing changes it. The triggers explain all violations of the seeds 1 to 56,
+and 40 of 40 seeds with crashes, pauses and cuts on short, ample trunks passed. The triggers are broad: a seed with slow start or a full trunk may still be late or end a stream at any time.
+
+**Wrong guesses.** The first HLS rule rejected every switchover, because the new origin's playlist begins with a gap that stands for no frame, and the pictures of the pause are missing.
+It also took the cached parts of a viewer's second session for late ones.
+
+**Not tightened.** A `late` record may still overstate by one bound, because the origin estimates the age of unread frames, and the error on a loaded host was not measured.
+Histories have no `status` answers, and no arrival times of HLS frames at the edge.
+
+**Known issues that no designed scenario showed.** About 60 runs on virtual time, of up to nine nodes, broke no promise that these rows name:
+
+| issue | tried |
+| --- | --- |
+| MM1 | a relay or a site that runs half of the time, in periods of 0.2 to 1.2 s, with up to 70 times the CPU time. Only joins were refused, before the fault. |
+| K32 | a transit site's isolation while eight edges share one core, with 4 to 16 times the CPU time. Only joins were refused, for CPU time. |
+| TH3 | a throttled relay with a standby, and 280 seeds of `schedules --slowdowns`. The seed that first showed it passes. Seven others fail, six of them behind a throttled trunk; they were not traced. |
+| ST1 | SIGTERM of a relay behind trunks of 1.08 to 1.4 times the load |
+| SB2 | a join just after a departure, behind a nearly full trunk of 65 to 120 ms, also from a second origin. The slowest took 0.53 s. |
+| FJ1 | ten joins of variable streams. The slowest took 0.23 s. |
+| U20 | five simulated outages of 20 s with sessions of 2 to 10 s. Every join was served. |

@@ -75,3 +75,20 @@ def test_violation_without_the_trigger_of_a_known_issue_is_unknown():
     unknown_kinds = {violation.kind for violation in select_unknown_violations(run, later)}
     assert Kind.DELAY not in unknown_kinds
     assert {Kind.ORDER, Kind.SILENT_LATENESS, Kind.WRONG_ANSWER, Kind.STALE_BACKLOG, Kind.BYTE_LIMIT} <= unknown_kinds
+
+
+def assert_seeds_lack_kinds(directory, seeds, kinds):
+    """Each seed shows the same issue, so a change of timing that hides it in one does not pass the test."""
+    for seed in seeds:
+        report = run_on_virtual_time(draw_run(seed, 30), directory / str(seed)).report
+        assert [violation for violation in report.violations if violation.kind in kinds] == []
+
+
+@pytest.mark.xfail(reason="VT8", strict=True, raises=AssertionError)
+def test_gap_marker_comes_within_two_seconds_of_the_throttle_of_an_origin(tmp_path):
+    assert_seeds_lack_kinds(tmp_path, [80298, 70094, 80252], {Kind.GAP})
+
+
+@pytest.mark.xfail(reason="C1", strict=True, raises=AssertionError)
+def test_resume_is_served_two_seconds_after_a_heal(tmp_path):
+    assert_seeds_lack_kinds(tmp_path, [80296, 70020, 80292, 70007], {Kind.FEASIBLE_REFUSAL, Kind.SLOW_HEAL})

@@ -1,12 +1,13 @@
 """The test bed's HLS viewers under faults, and the checker's rules for them."""
 
 from dataclasses import replace
+from itertools import pairwise
 
 import msgspec
 import numpy as np
 import pytest
 
-from relaytree.model.scenario import DEMAND_DTYPE, Fault
+from relaytree.model.scenario import DEMAND_DTYPE, Fault, Operation
 from relaytree.testbed.checker.observations import Observations
 from relaytree.testbed.checker.promises.hls import check_hls_viewers
 from relaytree.testbed.checker.violations import Kind
@@ -162,3 +163,25 @@ def test_session_of_a_running_publication_starts_within_two_seconds(run_director
     del viewer.parts[:-3]
     viewer.start_time_s = viewer.parts[0].list_time_s - wait_s
     assert {violation.kind for violation in check_hls_viewers(Observations(history))} == expected_kinds
+
+
+@pytest.mark.xfail(reason="U4", strict=True, raises=AssertionError)
+def test_session_of_a_new_publication_is_answered_within_two_seconds(run_directory):
+    viewer = list_viewers(read_run_history(run_directory))[0]
+    answer_times_s = [viewer.sessions[0][0], *(failure.time_s for failure in viewer.failures)]
+    assert min(answer_times_s) <= viewer.start_time_s + 2
+
+
+@pytest.mark.xfail(reason="SW5", strict=True, raises=AssertionError)
+def test_switchover_between_equal_feeds_omits_no_picture(tmp_path):
+    demand = np.array([(0, 0, RELAY, 1), (0, NEWS, FIRST_EDGE, 1)], DEMAND_DTYPE)
+    scenario = replace(
+        sources.create_scenario(), demand=demand, operations=(Operation(5, "swap_origins", "channel:news", 6),)
+    )
+    simulate_scenario(scenario, tmp_path, 11, load=LoadSettings(hls_share=0.5))
+    history = read_run_history(tmp_path)
+    publication, (viewer,) = Observations(history).publications[NEWS], list_viewers(history)
+    numbers = [number for part in viewer.parts for number, _ in part.frames]
+    if not publication.is_backup[numbers[-1]]:
+        pytest.fail("the channel did not change its origin")
+    assert max(publication.count_frames_between(*pair) for pair in pairwise(numbers)) <= 1

@@ -4,6 +4,7 @@ import pytest
 from msgspec.structs import replace
 
 from relaytree.node.core.streams.viewer import Viewer
+from relaytree.node.output.subscriptions import PLAYER_KEYFRAME_TIMEOUT_S
 from relaytree.node.timing import ADMISSION_TIMEOUT_S
 from tests.support.forwarding.checks import RecordingSink
 from tests.support.forwarding.overlay import DEFAULT_CHANNEL, Overlay
@@ -41,3 +42,14 @@ def test_resume_across_a_step_of_the_origin_clock_loses_no_frame(step_s):
     sink = overlay.add_viewer(2, after_sequence=sequence)
     overlay.network.run_for(2)
     assert (sink.refusal, sink.gaps) == (None, [])
+
+
+@pytest.mark.xfail(reason="V11", strict=True, raises=AssertionError)
+def test_player_gets_a_frame_or_a_refusal_in_2_s_although_the_latest_keyframe_is_5_s_old():
+    overlay = create_overlay()
+    overlay.send_frame(overlay.get_process(0), 0, is_keyframe=True)
+    overlay.network.run_for(5)
+    sink = RecordingSink(overlay.network.get_time_s, overlay.published[0])
+    overlay.get_process(2).get_feed(0).add_viewer(Viewer(sink, 1, None, PLAYER_KEYFRAME_TIMEOUT_S))
+    overlay.network.run_for(2)
+    assert sink.frame_count or sink.refusal

@@ -217,6 +217,23 @@ async def test_changed_url_moves_the_listener_and_an_occupied_port_is_reported(o
     await origin.wait_for_output(STREAM)
 
 
+@pytest.mark.xfail(reason="U25", strict=True, raises=AssertionError)
+async def test_keyframe_that_is_sent_at_once_fits_the_default_buffer(origin, address, monkeypatch):
+    monkeypatch.setattr(udp_sockets, "RECEIVE_BUFFER_BYTES", 212_992)  # The default of net.core.rmem_max.
+    origin.set_input_url(f"udp://{address}")
+    stream = b"".join(create_pictures(2, packet_count=7 * 20)) + STREAM * 4
+    datagrams = split_datagrams(stream)
+    with open_sender(address) as sender:
+        await send_datagrams(sender, datagrams[:40])
+        await wait_until(origin.get_output)
+        for datagram in datagrams[40:]:
+            sender.send(datagram)
+        health = await origin.wait_for_health(
+            lambda health: "overflow_datagrams" in health.counts or len(origin.get_output()) > 0.9 * len(stream)
+        )
+    assert "overflow_datagrams" not in health.counts
+
+
 @both_protocols
 async def test_keyframe_that_overflows_the_default_buffer_is_an_error(origin, address, protocol, monkeypatch):
     monkeypatch.setattr(udp_sockets, "RECEIVE_BUFFER_BYTES", 212_992)  # The default of net.core.rmem_max.
