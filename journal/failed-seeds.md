@@ -67,6 +67,7 @@ These are the first causes of the other failed seeds from 70001, 80001 and 80251
 - **Continuous trunk sessions.** No analysed seed failed because a cut idle trunk was noticed late (DA4, B15, B16, CJ2), so they would not lower this share.
 - **Padding against slow start.** It would take the tokens that the first keyframe needs, and cannot help a keyframe in a link's first three round trips.
 - **Stored scenarios for VT8 and VT9.** Their seeds depend on tens of milliseconds, so a strict expected failure would flip with unrelated changes.
+  The tests of VT8 and C1 therefore play several seeds, and pass only if all of them do.
 
 ## Changes of origin
 
