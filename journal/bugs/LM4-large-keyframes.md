@@ -14,7 +14,8 @@ whose frames took up to 584 ms.
 | over 60 ms | New connections go to another worker. A connection has no channel yet, so it counts with the largest declared keyframe. |
 | over 200 ms | A channel with over a quarter of the burst is refused. It can displace such channels of a lower priority. If output is late, only such channels and lower priorities end. |
 
-The same case now has 129 to 131 viewers on each of three workers and no end, and frames take up to 278 ms (one run).
+The same case now has 129 to 131 viewers on each of three workers and no end, and frames take up to 278 ms. 150 viewers of keyframes of 4 MB all stay, at up to 255 ms.
+With `--viewer-workers 1`, 173 of the 400 are admitted and stay, at up to 270 ms; the rest of the bound is left to a longer path. Each is one run.
 
 | option | decision |
 | --- | --- |

@@ -1,6 +1,7 @@
 """Which waits for a CPU stop joins, and how joins resume."""
 
 import itertools
+import math
 import random
 
 import pytest
@@ -20,6 +21,7 @@ class Host:
     def __init__(self):
         self.pressure, self.now_s, self._times = CpuPressure("edge"), 0.0, CpuTimes(0.0, 0.0, 0)
         self.joins, self._channels = JoinLimiter(self.pressure, random.Random(1)), itertools.count()
+        self.channel_count = CHANNEL_COUNT
         self.add_samples(1, 0.0)
 
     def add_samples(self, count, wait_s, delay_share=0.2, utilization=0.05, idle_share=0.0, runnable_count=1.0):
@@ -28,7 +30,7 @@ class Host:
             self._times = CpuTimes(*map(sum, zip(self._times, changes, strict=False)), runnable_count)
             self.now_s += SAMPLE_INTERVAL_S
             self.pressure.record_sample(self._times, lambda: delay_share, self.now_s)
-            self.joins.update_tokens(CHANNEL_COUNT, self.now_s)
+            self.joins.update_tokens(self.channel_count, self.now_s)
 
     def admit_join(self, channel, viewer_count=1):
         return self.joins.admit_join(channel, viewer_count, self.now_s) is None
@@ -178,3 +180,31 @@ def test_one_slow_poll_of_an_idle_edge_is_no_full_core():
         core.record_cpu_times(CpuTimes(0.0, 0.0, 0), network.now_s)
         network.run_for(0.3)
     assert core.get_present_overload() is None
+
+
+def simulate_full_core(host, requested_count, channel_cost, sample_count):
+    """Return the channels and the shed ones of each sample, at an edge whose refused channels keep retrying."""
+    channel_count, samples = host.channel_count, []
+    for _ in range(sample_count):
+        channel_count += sum(host.admit_join(channel) for channel in range(channel_count, requested_count))
+        was_late, load = host.pressure.is_forwarding_late(host.now_s), channel_count * channel_cost
+        host.add_samples(1, 0.0, delay_share=2.0 if load > 0.9 else 0.2, utilization=min(load, 1.0), idle_share=0.5)
+        shed_count = math.ceil(0.05 * channel_count) * (was_late and host.pressure.is_forwarding_late(host.now_s))
+        channel_count -= shed_count
+        host.channel_count = channel_count
+        samples.append((channel_count, shed_count))
+    return samples
+
+
+@pytest.mark.xfail(reason="FE1", strict=True, raises=AssertionError)
+def test_edge_that_has_shed_channels_for_its_core_admits_only_those_that_fit():
+    channel_counts, shed_counts = zip(*simulate_full_core(Host(), 128, 0.01, 80)[20:], strict=True)
+    assert sum(shed_counts) == 0
+    assert min(channel_counts) >= 80
+
+
+@pytest.mark.xfail(reason="FE1", strict=True, raises=AssertionError)
+def test_first_burst_beyond_the_core_sheds_no_channel():
+    host = Host()
+    simulate_full_core(host, 70, 0.01, 10)
+    assert not any(shed_count for _, shed_count in simulate_full_core(host, 128, 0.01, 10))
