@@ -19,4 +19,4 @@ Admitting slowly enough to notice the limit in time would refuse feasible bursts
 
 **Cost:** None.
 
-**Test:** `tests/node/viewers/test_known_limits.py`, expected to fail
+**Test:** `tests/node/output/test_default_viewer_egress.py`, expected to fail
