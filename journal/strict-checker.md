@@ -89,7 +89,7 @@ alone takes 1.7 s: 0.8 s of imports, and 0.9 s in which numba builds its registr
 
 ## HLS, backlogs and fixed seeds (U31, U12, U32)
 
-A review of the checker against the promises found three more excuses. Each new rule has a history that it rejects; the former checker passes 29 of them.
+A review of the checker against the promises found three more excuses. Each new rule has a history that it rejects; the former checker passes 30 of them.
 
 | rule | before | now |
 | --- | --- | --- |
@@ -98,6 +98,7 @@ A review of the checker against the promises found three more excuses. Each new 
 | lateness behind a backlog | 10 s, unless each link carried 2.6 times the backlog in 100 ms | until the fullest link can have carried it |
 | an `end` behind a backlog | the same 10 s | only if neither its path nor a detour carries it in 10 s |
 | silence behind a backlog | the same 10 s | late frames must arrive every 2 s, and live ones 2 s after a fault |
+| refusals beside a SIGTERM | excused as after a crash | judged as without a fault, on the paths that remain |
 | `viewer_failover` | 2 s plus the whole stall | 2 s, or the end of a stall that spans that deadline |
 | `silent_lateness` | one timely frame restarted the second | only 0.5 s of them do |
 | CI's fault seeds | only safety rules | a violation needs the trigger of a known issue, and six seeds without any trigger keep every promise |
@@ -109,7 +110,7 @@ A review of the checker against the promises found three more excuses. Each new 
 | 56 seeds of `search`, 14 with only stalls, and about 490 runs of the test suite | none |
 | 34 seeds with half of the channels as HLS, on short and ample trunks | 6. In five, a switchover lists the former origin's last part 0.5 s after its frames (SW5). In one, an edge that had lost a channel waited 5 s for new segments (U4). |
 
-Two of those HLS seeds broke `order` with both checkers: a second change of origin within 3 s reused a segment's number (U5). No search had played HLS before.
+Two of those HLS seeds broke `order` with both checkers: a second change of origin within 3 s reused a segment's number. One had exact clocks and is fixed; the other is U5. No search had played HLS before.
 
 **Fixed seeds.** A list of the violations of each seed was rejected, because any change of timing changes it. The triggers explain all violations of the seeds 1 to 56,
 and 40 of 40 seeds with crashes, pauses and cuts on short, ample trunks passed. The triggers are broad: a seed with slow start or a full trunk may still be late or end a stream at any time.

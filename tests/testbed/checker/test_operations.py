@@ -69,6 +69,14 @@ def test_stop_of_a_relay_excuses_neither_a_gap_nor_delay(history):
     assert history.check() == set()
 
 
+def test_stop_of_a_relay_excuses_no_refusal(history):
+    add_stop(history, "east-1", 5, 5.5)
+    history.refuse("east-2", 5.2)
+    assert history.check() == {"feasible_refusal"}
+    history.faults[-1] = replace(history.faults[-1], is_planned=False)
+    assert history.check() == set()
+
+
 @pytest.mark.parametrize(("gap_time_s", "expected"), [(9.5, set()), (10.5, {"gap"})])
 def test_stop_of_the_only_origin_excuses_a_gap_until_two_seconds_after_its_exit(history, gap_time_s, expected):
     add_stop(history, "origin", 5, 8)

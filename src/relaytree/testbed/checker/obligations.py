@@ -23,6 +23,7 @@ def find_obligation(stream: Stream) -> str | None:
     if faults.is_cut_off(pair.channel, pair.edge, outages) or (stream.is_refused and pair.is_behind_backlog(time_s)):
         return None
     changes = _select_changes(pair, first_time_s, last_time_s) if stream.is_refused else []
+    changes = [outage for outage in changes if not outage.fault.is_planned]  # SIGTERM is no fault.
     if any(_is_join_downstream(pair, outage) for outage in changes):
         return None
     # A stream ends up to 2 s after the fault that required a planner. For a request, a majority's return is a heal.
