@@ -22,10 +22,18 @@ def read_xfail_reasons(path):
     }
 
 
+def read_listed_ids(text):
+    first_cells = re.findall(r"^\| ([A-Z0-9, ]+) \|", text, re.MULTILINE)
+    return {issue_id for cell in first_cells for issue_id in cell.split(", ")}
+
+
 def test_every_xfail_reason_has_a_row_in_the_manual():
     manual = "".join((ROOT_DIRECTORY / "docs" / name).read_text() for name in ("known-issues.md", "guarantees.md"))
-    first_cells = re.findall(r"^\| ([A-Z0-9, ]+) \|", manual, re.MULTILINE)
-    listed_ids = {issue_id for cell in first_cells for issue_id in cell.split(", ")}
     reasons = {reason for path in ROOT_DIRECTORY.glob("tests/**/test_*.py") for reason in read_xfail_reasons(path)}
     assert reasons
-    assert reasons - listed_ids == set()
+    assert reasons - read_listed_ids(manual) == set()
+
+
+def test_readme_has_one_line_for_every_known_issue():
+    readme = (ROOT_DIRECTORY / "README.md").read_text().partition("## Known issues")[2]
+    assert read_listed_ids(readme) == read_listed_ids((ROOT_DIRECTORY / "docs/known-issues.md").read_text())

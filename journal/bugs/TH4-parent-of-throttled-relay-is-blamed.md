@@ -23,6 +23,8 @@ network may avoid. The plan then made the throttled relay the gateway. A child c
 
 The first change alone removed the move in all four seeds. The third failure, in seed 45, was a stream at the throttled relay itself that returned 2.29 s after the heal; its cause was not traced.
 
+`search --only throttle --duration 20` fails the same 17 of the seeds 43000 to 43039 before and after, with [PL1's remainder](PL1-packet-loss-lowers-capacity.md) fixed too.
+
 **Cost.** A move can wait up to 1.5 s longer for a parent that is probing.
 
 **Tests.** `test_throttled_relay_is_avoided_instead_of_the_parent_whose_channel_it_sheds`, `test_move_waits_for_the_admission_probe_of_its_new_parent`.
