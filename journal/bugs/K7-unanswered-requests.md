@@ -20,3 +20,6 @@ is in `test_known_limits.py`
 answers of the two bursts came after 3.5 and 4.6 s on one core, and after 3.3 and 4.0 s on two. On one core, 237 streams of the second burst
 started and were then ended. A refusal needs the same handshake as a stream, and those take [3 s of CPU time](../viewer-capacity.md).
 So no fix exists on one core; on two, one may.
+
+On a busy machine, the same command on one core ended 126 to 211 streams of the second burst in four of eight runs, and none in the others. Four runs had the
+[limit on keyframes](LM4-large-keyframes.md), and served 1,586 to 1,938 viewers of the first burst; four without it served 1,504 to 1,729.
