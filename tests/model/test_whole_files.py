@@ -104,6 +104,12 @@ def test_row_above_the_header_is_refused_with_its_line(tmp_path, delimiter, titl
         read_scenario(tmp_path)
 
 
+def test_row_above_the_header_is_refused_although_it_omits_optional_columns(tmp_path):
+    write_files(tmp_path, channels=f"arts,origin,1500,25,2,5\n{CHANNEL_HEADER},priority\nnews,origin,1500,25,2,5,1")
+    with pytest.raises(InputError, match=r"channels\.csv:1: .* above the header"):
+        read_scenario(tmp_path)
+
+
 @pytest.mark.parametrize("header", ["Committed until", "Committed by (name)"])
 def test_column_of_the_user_that_begins_like_an_optional_one_is_ignored(tmp_path, header):
     assert read_trunk(tmp_path, header, "50") == read_trunk(tmp_path, "note", "50")
@@ -120,6 +126,7 @@ def test_column_of_the_user_that_begins_like_an_optional_one_is_ignored(tmp_path
         "Min term (days)",
         "Min term (fortnights)",
         "min_term_month",
+        "Min term in days",
     ],
 )
 def test_optional_column_with_another_unit_or_none_is_refused(tmp_path, header):

@@ -29,7 +29,8 @@ _AMBIGUOUS_NUMBER_PATTERN = r"^[+-]?[1-9]\d{0,2}[.,]\d{3}$"
 # In a list, `10,25` and `1000,2500` can be two numbers, and `1 050` can be one.
 _AMBIGUOUS_LIST_PATTERN = re.compile(r"\b[1-9]\d?,[1-9]\d|[1-9]\d*,[1-9]\d\d|\d 0\d\d\b")
 _UNIT_PATTERN = re.compile(
-    r"_(m?s|h|d|(m?sec|(milli)?second|min|minute|hr|hour|day|week|month|year)s?|[kmgt]?bps|[kmgt]b(its?)?(_s|_sec)?)$"
+    r"(_in)?_(m?s|h|d|(m?sec|(milli)?second|min|minute|hr|hour|day|week|month|year)s?"
+    r"|[kmgt]?bps|[kmgt]b(its?)?(_s|_sec)?)$"
 )
 _BRACKETS_PATTERN = re.compile(r"[(\[].*")  # A unit in brackets can have any name.
 _CONTROL_CHARACTER_PATTERN = re.compile(r"[\x00-\x1f\x7f-\x9f]")
@@ -210,7 +211,7 @@ class CsvTable:
         indexes = [index for index, column in enumerate(self._header) if column in required_columns]
         for line_number, line in enumerate(itertools.islice(self._iterate_lines(), self._header_line - 1), 1):
             fields = next(csv.reader([line], delimiter=self._delimiter))
-            if len(fields) != len(self._header):
+            if len(fields) <= max(indexes):
                 continue
             if 2 * sum(bool(fields[index].strip()) for index in indexes) > len(indexes):
                 cause = f"is a row above the header, which is on line {self._header_line}; move the header to the top"
