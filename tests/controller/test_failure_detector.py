@@ -10,6 +10,7 @@ from msgspec.structs import replace
 
 from relaytree.controller.failure_detection.detector import FailureDetector
 from relaytree.controller.failure_detection.probe_router import ProbeRouter
+from relaytree.controller.failure_detection.site_partitions import MAX_CHECK_COUNT
 from relaytree.controller.timing import FIRST_CONNECTION_TIMEOUT_S, TRUNK_CHECK_INTERVAL_S
 from relaytree.model.control_messages import FrontendState, Probe, ProbeOutcome, ProbeResult
 from tests.support.plans import create_topology
@@ -560,3 +561,24 @@ def test_one_failed_probe_does_not_make_an_edge_partitioned():
         if step == 17:  # The first probe has just timed out.
             cluster.cut_links.clear()
         assert not cluster.detector.partitioned_nodes
+
+
+def test_edge_is_not_partitioned_while_another_parent_serves_it():
+    cluster, (parent, _, edge) = Cluster(), SITE_1
+    cluster.cut_links.add(frozenset({parent, edge}))
+    cluster.detector.set_suspicions(edge, [parent])
+    cluster.run_for(3)
+    assert not cluster.detector.partitioned_nodes
+
+
+@pytest.mark.parametrize(("is_cut", "expected_count"), [(True, 40), (False, MAX_CHECK_COUNT)])
+def test_only_a_partition_raises_the_limit_on_simultaneous_checks(is_cut, expected_count):
+    parent, edges = 1, range(2, 42)
+    cluster = Cluster(started_nodes=range(43), topology=create_topology((1, 41, 1)))
+    cluster.cut_links = {frozenset({parent, edge}) for edge in edges if is_cut}
+    cluster.answer_delay_s = 0.02 if is_cut else 0.3
+    for edge in edges:
+        cluster.detector.set_suspicions(edge, [parent], is_blocked=True)
+    cluster.run_for(0.2)
+    witnessed_edges = {probe.peer for probe in cluster.sent_probes if probe.timeout_s < 1} & set(edges)
+    assert len(witnessed_edges) == expected_count

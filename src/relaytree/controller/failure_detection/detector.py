@@ -295,7 +295,7 @@ class FailureDetector:
         self._router.abandon_silent_frontends(now_s)
         self._evaluate_return_probes(now_s)
         self._apply_cut_reports(now_s)
-        self._partitions.evaluate_checks(now_s)
+        self._partitions.evaluate_checks(self._blocked_reporters, now_s)
         unpinged_nodes = self.lost_nodes - self._return_pings.keys() - self._site_returns.answer_times_s.keys()
         for node in filter(self._router.is_connected, unpinged_nodes):
             self._return_pings[node] = self._start_ping(node, now_s)
@@ -340,11 +340,11 @@ class FailureDetector:
         nodes = self._topology.nodes
         pairs = [
             (reporter, source)
-            for reporter in filter(self._is_available, self._blocked_reporters)
+            for reporter in filter(self._is_available, self._suspicions)
             for source in filter(self._is_available, self._suspicions[reporter])
             if nodes[source].site == nodes[reporter].site
         ]
-        return self._random.sample(pairs, len(pairs))
+        return sorted(self._random.sample(pairs, len(pairs)), key=lambda pair: pair[0] not in self._blocked_reporters)
 
     def _choose_remote_witness(self, node: int) -> int | None:
         site = self._topology.nodes[node].site

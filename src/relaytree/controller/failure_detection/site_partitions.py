@@ -1,11 +1,13 @@
 """Finds *partitioned* edges: they lack video because a parent in their own site is unreachable. Sans-I/O.
 
 Neither node is lost: another site reaches both. So the plan feeds the edge over a trunk, until it reaches the parent.
-A starved machine fails a probe too, so the three probes are repeated together before the verdict.
+A starved machine fails a probe too, so a verdict takes two attempts. To leave time for the repair, they overlap, and
+start while the edge still asks its other parents.
 """
 
 import math
-from collections.abc import Callable, Iterable
+from collections.abc import Callable, Container, Iterable
+from dataclasses import dataclass
 from typing import NamedTuple
 
 from relaytree.controller.failure_detection.probe_router import ProbeState
@@ -13,15 +15,38 @@ from relaytree.controller.timing import PROBE_ROUND_INTERVAL_S, SCAN_INTERVAL_S
 from relaytree.model.control_messages import ProbeOutcome
 
 MAX_CHECK_COUNT = 16
+# It applies once half of `MAX_CHECK_COUNT` checks indicate a partition, which a general overload does not cause.
+MAX_PARTITION_CHECK_COUNT = 128
 
 
-class _Check(NamedTuple):
-    start_time_s: float
-    parent: int
+class _Attempt(NamedTuple):
     probe: ProbeState  # From the edge to the parent.
     witness_probes: list[ProbeState]  # From another site to both. The check for a return has none.
-    is_repetition: bool = False
-    verdict_time_s: float = math.inf  # Of a repetition whose witness probes have succeeded, unless `probe` does too.
+
+    @property
+    def is_complete(self) -> bool:
+        return all(each.is_complete for each in (self.probe, *self.witness_probes))
+
+    @property
+    def is_partition_indicated(self) -> bool:
+        are_both_reached = {each.outcome for each in self.witness_probes} == {ProbeOutcome.SUCCESS}
+        return are_both_reached and self.probe.outcome != ProbeOutcome.SUCCESS
+
+    @property
+    def is_partition_possible(self) -> bool:
+        return (
+            bool(self.witness_probes)
+            and (not self.probe.is_complete or self.probe.outcome == ProbeOutcome.FAILURE)
+            and all(not each.is_complete or each.outcome == ProbeOutcome.SUCCESS for each in self.witness_probes)
+        )
+
+
+@dataclass
+class _Check:
+    start_time_s: float
+    parent: int
+    attempts: list[_Attempt]
+    verdict_time_s: float = math.inf  # Unless the edge's second probe succeeds before it.
 
 
 class SitePartitions:
@@ -40,38 +65,46 @@ class SitePartitions:
         self._checks.clear()
 
     def start_checks(self, suspicions: Iterable[tuple[int, int]], now_s: float) -> None:
-        """`suspicions` are (edge, parent) pairs of one site, whose edge has a blocked channel."""
+        """`suspicions` are (edge, parent) pairs of one site, the most urgent first."""
         for edge, parent in list(self.unreachable_parents.items()):
             if not (self._is_in_service(edge) and self._is_in_service(parent)):
                 del self.unreachable_parents[edge]
                 self._checks.pop(edge, None)
             elif edge not in self._checks:
-                self._checks[edge] = _Check(now_s, parent, self._start_probe(edge, parent, now_s), [])
+                self._checks[edge] = _Check(now_s, parent, [_Attempt(self._start_probe(edge, parent, now_s), [])])
+        indication_count = sum(check.attempts[0].is_partition_indicated for check in self._checks.values())
+        max_count = MAX_PARTITION_CHECK_COUNT if 2 * indication_count >= MAX_CHECK_COUNT else MAX_CHECK_COUNT
         for edge, parent in suspicions:
-            if len(self._checks) >= MAX_CHECK_COUNT + len(self.unreachable_parents):
+            if len(self._checks) >= max_count + len(self.unreachable_parents):
                 break
-            if edge not in self._checks:
-                self._start_check(edge, parent, now_s, is_repetition=False)
+            if edge not in self._checks and (attempt := self._start_attempt(edge, parent, now_s)):
+                self._checks[edge] = _Check(now_s, parent, [attempt])
 
-    def _start_check(self, edge: int, parent: int, now_s: float, is_repetition: bool) -> None:
-        if (witness := self._choose_witness(edge)) is not None:
-            probes = [self._start_probe(witness, peer, now_s) for peer in (edge, parent)]
-            self._checks[edge] = _Check(now_s, parent, self._start_probe(edge, parent, now_s), probes, is_repetition)
+    def _start_attempt(self, edge: int, parent: int, now_s: float) -> _Attempt | None:
+        if (witness := self._choose_witness(edge)) is None:
+            return None
+        witness_probes = [self._start_probe(witness, peer, now_s) for peer in (edge, parent)]
+        return _Attempt(self._start_probe(edge, parent, now_s), witness_probes)
 
-    def evaluate_checks(self, now_s: float) -> None:
+    def evaluate_checks(self, blocked_edges: Container[int], now_s: float) -> None:
+        """Only `blocked_edges`, which have viewers of a channel that no parent has admitted, become partitioned."""
         for edge, check in list(self._checks.items()):
-            probe, witness_probes = check.probe, check.witness_probes
-            are_both_reached = {each.outcome for each in witness_probes} == {ProbeOutcome.SUCCESS}
-            is_complete = all(each.is_complete for each in (probe, *witness_probes))
-            is_waiting = are_both_reached and check.is_repetition and probe.outcome != ProbeOutcome.SUCCESS
-            if is_complete and now_s >= check.start_time_s + PROBE_ROUND_INTERVAL_S and not is_waiting:
-                del self._checks[edge]
-            if probe.outcome == ProbeOutcome.SUCCESS:
+            attempts = check.attempts
+            if attempts[0].probe.outcome == ProbeOutcome.SUCCESS:
                 self.unreachable_parents.pop(edge, None)
-            elif is_waiting and now_s >= check.verdict_time_s:
-                self.unreachable_parents[edge] = check.parent
+            if now_s < check.start_time_s + PROBE_ROUND_INTERVAL_S:
+                continue
+            if not all(each.is_partition_possible for each in attempts):
+                if attempts[0].is_complete:
+                    del self._checks[edge]
+            elif len(attempts) == 1:
+                if attempt := self._start_attempt(edge, check.parent, now_s):
+                    attempts.append(attempt)
+                else:
+                    del self._checks[edge]
+            elif now_s >= check.verdict_time_s:
+                if edge in blocked_edges:
+                    self.unreachable_parents[edge] = check.parent
                 del self._checks[edge]
-            elif is_waiting:
-                self._checks[edge] = check._replace(verdict_time_s=min(check.verdict_time_s, now_s + SCAN_INTERVAL_S))
-            elif are_both_reached and probe.outcome == ProbeOutcome.FAILURE:
-                self._start_check(edge, check.parent, now_s, is_repetition=True)
+            elif attempts[0].is_complete and attempts[1].is_partition_indicated:
+                check.verdict_time_s = min(check.verdict_time_s, now_s + SCAN_INTERVAL_S)
