@@ -52,7 +52,7 @@ from relaytree.model.control_messages import ProbeOutcome
 from relaytree.model.topology import Topology
 from relaytree.planning.result import DelayedPath
 
-DATA_PROBE_ROUND_TRIP_COUNT = 3  # TCP, TLS and the probe itself.
+DATA_PROBE_ROUND_TRIP_COUNT = 2  # TCP and the probe itself, which never uses TLS.
 DELAY_PROBE_TIMEOUT_S = 0.08  # Beyond the declared round trips. The least delay that a plan allows for exceeds it.
 PROBE_LAG_MULTIPLE = 5  # A data probe takes this many iterations of each end's event loop.
 MAX_SUSPECTS_PER_PROBE_ROUND = 4
