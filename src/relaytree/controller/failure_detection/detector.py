@@ -585,8 +585,10 @@ class FailureDetector:
             trunk = site, self._topology.nodes[probe.node].site
             if trunk_probe is None or probe.peer is None or trunk in self._detour_checks or trunk in self.lost_trunks:
                 continue
-            # A probe takes two round trips.
-            is_overdue = now_s >= probe_round.start_time_s + SCAN_INTERVAL_S + 4 * self._trunk_delays_s.get(trunk, 0)
+            # A reporter that still suspects its parent leaves no time to await the round trips of its probe.
+            is_suspected = probe.peer in self._suspicions.get(probe.node, ())
+            probe_duration_s = 0 if is_suspected else self._compute_probe_duration_s(trunk)
+            is_overdue = now_s >= probe_round.start_time_s + SCAN_INTERVAL_S + probe_duration_s
             is_serving = probe_round.pings[probe.peer].outcome == _SUCCESS
             if is_overdue and is_serving and _SUCCESS not in (probe.outcome, trunk_probe.outcome):
                 checks = self._detour_checks[trunk] = []
@@ -713,10 +715,12 @@ class FailureDetector:
         self, node: int, peer: int, now_s: float, timeout_s: float = DATA_PROBE_TIMEOUT_S
     ) -> ProbeState:
         sites = self._topology.nodes[peer].site, self._topology.nodes[node].site
-        delay_s = self._trunk_delays_s.get(sites) or self._trunk_delays_s.get(sites[::-1], 0.0)
-        timeout_s *= self._scales.get_scale(node, peer, sites)
-        timeout_s += DATA_PROBE_ROUND_TRIP_COUNT * 2 * min(delay_s, 1.0)
+        timeout_s = timeout_s * self._scales.get_scale(node, peer, sites) + self._compute_probe_duration_s(sites)
         return self._router.start_probe(node, peer, timeout_s, now_s)
+
+    def _compute_probe_duration_s(self, sites: SitePair) -> float:
+        delay_s = self._trunk_delays_s.get(sites) or self._trunk_delays_s.get(sites[::-1], 0.0)
+        return DATA_PROBE_ROUND_TRIP_COUNT * 2 * min(delay_s, 1.0)
 
     def _choose_witness(self, site: int, excluded_site: int | None) -> int | None:
         """Return a node that can probe `site`, and is not in `excluded_site`.
