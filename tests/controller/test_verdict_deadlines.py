@@ -100,7 +100,6 @@ def test_origin_with_only_silent_control_connections_is_not_lost():
     cluster.assert_verdicts()
 
 
-@pytest.mark.xfail(reason="DA4", strict=True, raises=AssertionError)
 def test_idle_trunk_is_lost_in_time_for_a_join_2_s_after_its_cut():
     cluster = Cluster()
     cluster.run_for(0.2)

@@ -48,9 +48,10 @@ SITE_RETURN_TIMEOUT_S = 2 * PROBE_ROUND_INTERVAL_S  # The first edge of a large 
 QUICK_RETURN_DURATION_S = 3 * PROBE_ROUND_INTERVAL_S  # A return within this time of its verdict means overload.
 TIMEOUT_SCALE_HALF_LIFE_S = 40 * PROBE_ROUND_INTERVAL_S
 # No child reports the cut of an idle trunk, so each trunk is probed at this interval.
-TRUNK_CHECK_INTERVAL_S = 2 * REPORT_INTERVAL_S
+TRUNK_CHECK_INTERVAL_S = REPORT_INTERVAL_S
 # No stream waits for that probe, and a trunk whose queue still lets live frames pass must not fail it.
 TRUNK_CHECK_TIMEOUT_S = 3 * DATA_PROBE_TIMEOUT_S
+CRASH_CHECK_INTERVAL_S = 2 * REPORT_INTERVAL_S  # Between the probes of a lost node that has no control connection.
 # A node without a control connection for this long is probed even if no child suspects it.
 DISCONNECTION_TIMEOUT_S = 1.5 * REPORT_INTERVAL_S
 # The same for a node that never connected. It is long so that a starting cluster is planned as a whole.

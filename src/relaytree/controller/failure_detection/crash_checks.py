@@ -3,7 +3,7 @@
 from collections.abc import Callable, Set
 
 from relaytree.controller.failure_detection.probe_router import ProbeState
-from relaytree.controller.timing import TRUNK_CHECK_INTERVAL_S
+from relaytree.controller.timing import CRASH_CHECK_INTERVAL_S
 
 MAX_PROBES_PER_SCAN = 10
 
@@ -20,4 +20,4 @@ class CrashChecks:
         self.crashed_nodes = frozenset(node for node, (probe, _) in self._probes.items() if probe and probe.is_refused)
         due_nodes = [node for node in nodes - self.crashed_nodes if self._probes[node][1] <= now_s]
         for node in sorted(due_nodes, key=lambda node: self._probes[node][1])[:MAX_PROBES_PER_SCAN]:
-            self._probes[node] = self._start_probe(node, now_s), now_s + TRUNK_CHECK_INTERVAL_S
+            self._probes[node] = self._start_probe(node, now_s), now_s + CRASH_CHECK_INTERVAL_S

@@ -175,8 +175,8 @@ class FailureDetector:
         self._return_pings: dict[int, ProbeState] = {}
         self._site_returns = SiteReturns()
         self._return_probes: dict[tuple[SitePair, float], ProbeState] = {}  # By trunk and timeout.
-        # By (the peer's site, the prober's site): a check's first probe, and the probe round after its failure.
-        self._check_probes: dict[SitePair, ProbeState] = {}
+        # By (the peer's site, the prober's site): a check's first probe with its start, and the round once it is overdue.
+        self._check_probes: dict[SitePair, tuple[ProbeState, float]] = {}
         self._check_probe_rounds: dict[SitePair, _ProbeRound] = {}
         # By suspected trunk: the probe rounds of the trunks that its repair may use, with their source sites.
         self._detour_checks: dict[SitePair, list[tuple[int, _ProbeRound]]] = {}
@@ -573,7 +573,7 @@ class FailureDetector:
             self._unchecked_trunks = sorted({(min(trunk), max(trunk)) for trunk in self._trunk_delays_s})
         trunks = self._unchecked_trunks[:MAX_TRUNK_CHECKS_PER_SCAN]
         del self._unchecked_trunks[:MAX_TRUNK_CHECKS_PER_SCAN]
-        skipped_trunks = {*self.lost_trunks, *self._check_probes, *self._check_probe_rounds}
+        skipped_trunks = {*self.lost_trunks, *self._check_probes}
         for trunk in trunks:
             if skipped_trunks.isdisjoint({trunk, trunk[::-1]}):
                 self._start_trunk_check(trunk, now_s)
@@ -586,22 +586,30 @@ class FailureDetector:
             prober, peers = self._choose_node(prober_site), list(filter(self._is_in_service, self._site_nodes[site]))
             if prober is not None and peers:
                 probe = self._start_data_probe(prober, self._random.choice(peers), now_s, TRUNK_CHECK_TIMEOUT_S)
-                self._check_probes[site, prober_site] = probe
+                self._check_probes[site, prober_site] = probe, now_s
                 return
 
     def _evaluate_trunk_checks(self, now_s: float) -> None:
         self._readdressed_nodes = set(filter(self._router.is_connected, self._readdressed_nodes))
-        for trunk in [trunk for trunk, probe in self._check_probes.items() if probe.is_complete]:
-            probe = self._check_probes.pop(trunk)
-            if probe.peer in self._readdressed_nodes:
+        for trunk, (probe, start_time_s) in list(self._check_probes.items()):
+            assert probe.peer is not None
+            probe_round = self._check_probe_rounds.get(trunk)
+            is_doubtful = probe.peer not in self._readdressed_nodes and (
+                not probe.is_complete or probe.outcome == ProbeOutcome.FAILURE
+            )
+            if is_doubtful and probe_round is None:
+                overdue_time_s = start_time_s + DATA_PROBE_TIMEOUT_S + self._compute_probe_duration_s(trunk)
+                if probe.is_complete or now_s >= overdue_time_s:
+                    case = self._start_case(probe.node, probe.peer, now_s, TRUNK_CHECK_TIMEOUT_S)
+                    pings = {probe.peer: self._start_ping(probe.peer, now_s)}
+                    self._check_probe_rounds[trunk] = _ProbeRound(now_s, pings, [case], [], [])
+            elif probe.is_complete and (not is_doubtful or probe_round is None or probe_round.is_complete):
+                del self._check_probes[trunk]
+                self._check_probe_rounds.pop(trunk, None)
                 if probe.outcome == _SUCCESS:
-                    self._readdressed_nodes.remove(probe.peer)
-            elif probe.outcome == ProbeOutcome.FAILURE and probe.peer is not None:
-                case = self._start_case(probe.node, probe.peer, now_s, TRUNK_CHECK_TIMEOUT_S)
-                pings = {probe.peer: self._start_ping(probe.peer, now_s)}
-                self._check_probe_rounds[trunk] = _ProbeRound(now_s, pings, [case], [], [])
-        for trunk in [trunk for trunk, each in self._check_probe_rounds.items() if each.is_complete]:
-            self._evaluate_trunks(trunk[0], self._check_probe_rounds.pop(trunk), now_s)
+                    self._readdressed_nodes.discard(probe.peer)
+                elif is_doubtful and probe_round is not None:
+                    self._evaluate_trunks(trunk[0], probe_round, now_s)
 
     def _start_detour_checks(self, site: int, probe_round: _ProbeRound, now_s: float) -> None:
         """Probe the trunks toward a reporter whose trunk seems cut, because no time is left for a second repair."""
