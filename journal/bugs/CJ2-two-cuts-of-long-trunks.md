@@ -1,4 +1,4 @@
-# CJ2: two simultaneous cuts of long trunks end streams (open)
+# CJ2: two simultaneous cuts of long trunks end streams (partly fixed)
 
 - **Found by** an independent tester (a model), on real processes.
 - **Symptom.** The two cheapest of a site's three 45 ms trunks were cut together. Streams ended in 6 of 8 cuts, and had frames again after 2.2 s.
@@ -8,4 +8,6 @@
   2 of 13 cuts on a busy host. With two round trips in a probe's timeout instead of three as well, they survived 5 of 6, at most about 0.1 s before their deadline.
   That timeout was not tested for false verdicts on slow trunks. A full fix probably requires a link on the third trunk before the cuts, as in
   [R2](R2-cut-with-long-trunks.md).
-- **Test.** `test_streams_survive_simultaneous_cuts_of_two_of_three_trunks` in `tests/end_to_end/test_cut_with_long_trunks.py`, as an expected failure.
+- **Fix.** [XA4](XA4-slow-verdict-on-a-long-trunk.md)'s three changes. On virtual time, 60 ms ended streams in 4 of 4 cuts before, also with only the first two changes, and in none after.
+- **Remains.** At 70 ms, 4 of 4 still do. The verdicts come after 1.0 and 1.4 s. No node reports the idle second trunk, so its probes cannot be backdated.
+- **Tests.** `tests/virtual_time/test_long_trunk_cuts.py`, and an expected failure in `tests/virtual_time/test_open_issues.py`.

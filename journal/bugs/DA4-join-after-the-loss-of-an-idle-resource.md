@@ -1,4 +1,4 @@
-# DA4: a first viewer is refused after the silent loss of an idle origin or trunk (open for trunks)
+# DA4: a first viewer is refused after the silent loss of an idle origin or trunk
 
 **Finder.** An independent tester (a model), on real processes.
 
@@ -11,7 +11,10 @@ address answers. That is later than a child's suspicion, whose probes thus come 
 
 **Cost.** A standby origin that pauses for over about 2 s is lost until it answers, which takes two epochs.
 
-**Open.** An idle trunk is lost after up to 5 s: the 2 s between checks, and two probes of over 1 s. No fix was attempted. Shorter probes would declare
-congested trunks lost. Checking twice as often and overlapping both probes is untried.
+**Fix for trunks.** An idle trunk was lost after up to 5 s: the 2 s between checks, and two probes of over 1 s in a row. Shorter probes would declare
+congested trunks lost. Each trunk is now checked every second, and the confirming probes start once the first is 0.35 s overdue. All must still fail, with the same timeouts.
+By these timeouts, the verdict takes up to about 3 s. On virtual time, a first viewer 2 s after the cut was refused in 3 of 4 phases before, and in none of them after.
 
-**Tests.** `tests/controller/test_verdict_deadlines.py`, with an expected failure for the trunk.
+**Cost.** Twice as many checks, within the same limit of 100 a second. With over 100 pairs of sites, that limit lengthens the interval.
+
+**Tests.** `tests/controller/test_verdict_deadlines.py` and `tests/virtual_time/test_long_trunk_cuts.py`.

@@ -1,0 +1,25 @@
+# XA4: the verdict on a long trunk left no time for its repair
+
+- **Found by** an independent tester (a model), on real processes.
+- **Symptom.** On a ring of 25 to 54 ms trunks, a cut of the longest ended a stream although the other half was idle. The epoch came 1.5 to 1.8 s after the cut.
+- **Cause.** Five steps ran one after another: the suspicion, its report, the leader's request for a probe, the probe's timeout, and its result. The timeout also allowed for a round trip of TLS, which probes
+  never use. A relay's pause 4 s earlier had lengthened it by another 0.1 s. The local search for a bypass was too slow as well ([R12](R12-repair-was-refused.md)).
+
+Verdicts on virtual time, as the mean of four phases, with each change added to the previous ones. The last two columns are the case of [CJ2](CJ2-two-cuts-of-long-trunks.md) with 60 ms.
+
+| change | ring, 54 ms | first of two cuts | second |
+| --- | ---: | ---: | ---: |
+| none | 1.36 s | 1.29 s | 1.64 s |
+| a timeout covers two round trips instead of three | 1.25 s | 1.17 s | 1.52 s |
+| the detours are probed as soon as the suspect answers, if it is still suspected | 1.25 s | 1.17 s | 1.30 s |
+| a reporter's timeout counts from the start of its suspicion | 1.03 s | 0.94 s | 1.30 s |
+
+The last change overlaps the timeout with the report and the request. It is limited to the probe's own round trips and to 0.25 s, so short trunks hardly change. It applies only if the link stays silent
+throughout; a congested link delivers heartbeats, and keeps the whole timeout. The verdict still requires a second pair of nodes, so the leader also asks a second reporter.
+
+- **Not chosen.** A node could probe at its suspicion, unasked. That gains the same, but the leader could neither limit those probes nor lengthen their timeouts.
+  A shorter timeout for all probes would add false verdicts on starved machines.
+- **Cost.** A silence on a long trunk becomes a verdict about as early as on a short one, so more brief outages cause two epochs. A backdated probe opens two connections. A suspicion on a long trunk
+  that lasts 0.1 s causes up to 40 probes of detours. The probe of a slow trunk shows a heal only at 20 ms over the declared delay, as on short trunks.
+- **Remains.** A trunk with a single reporter gains only the first change, unless both sites have one node.
+- **Tests.** `tests/virtual_time/test_long_trunk_cuts.py` and `tests/controller/test_shared_probes.py`.
