@@ -3,6 +3,7 @@
 import pytest
 
 from relaytree.planning.availability.slow_links import MIN_RETENTION_S
+from tests.controller.test_link_failures import DEAD_LINK_DETECTION_S
 from tests.planning.test_lagging_links import count_slow_resources
 from tests.support.forwarding.small_clusters import start_cluster
 from tests.support.planning import ORIGIN, create_trunk
@@ -17,19 +18,16 @@ def start_watched_cluster():
     return cluster, next(iter(cluster.network.processes[ORIGIN].core.state.channels[0].children.downstreams))
 
 
-@pytest.mark.parametrize(
-    "delay_s",
-    [
-        5.0,
-        MIN_RETENTION_S + 5.0,
-        pytest.param(2.0, marks=pytest.mark.xfail(reason="CA1", strict=True, raises=AssertionError)),
-    ],
-)
-def test_joins_avoid_a_dead_link(delay_s):
+@pytest.mark.parametrize(("delay_s", "is_probed"), [(5.0, False), (MIN_RETENTION_S + 5.0, False), (2.0, True)])
+def test_joins_avoid_a_dead_link(delay_s, is_probed):
     cluster, gateway = start_watched_cluster()
     for path in ((ORIGIN, gateway), (gateway, ORIGIN)):
         cluster.network.cut_path(*path, 100.0)
-    cluster.network.run_for(delay_s)
+    cluster.network.run_for(DEAD_LINK_DETECTION_S)
+    if is_probed:
+        cluster.engine.set_dead_links(frozenset({(ORIGIN, gateway)}))
+        cluster._schedule_planning()
+    cluster.network.run_for(delay_s - DEAD_LINK_DETECTION_S)
     assert all(each.core.plan.get_parents(0)[0] != gateway for each in cluster.network.processes[1:])
     for channel in range(1, 16):
         cluster.add_viewers(channel, 6, delay_s=0.2 * channel)
@@ -44,3 +42,23 @@ def test_fault_with_a_verdict_makes_no_gateway_slow(nodes, trunks, duration_s):
     cluster.partition_network(nodes, trunks, duration_s)
     cluster.network.run_for(duration_s + 5.0)
     assert count_slow_resources(cluster.engine.plan) == 0
+
+
+@pytest.mark.xfail(reason="CA1", strict=True, raises=AssertionError)
+def test_plan_avoids_a_third_dead_link():
+    cluster = start_cluster([6], [create_trunk(0, 1)], channel_count=1)
+    edges, dead_targets = range(1, 7), set()
+
+    def list_gateways():
+        return [edge for edge in edges if cluster.network.processes[edge].core.plan.get_parents(0)[0] == ORIGIN]
+
+    for edge in edges:
+        cluster.add_viewers(0, edge)
+    cluster.network.run_for(4.0)
+    for _ in range(3):
+        (gateway,) = list_gateways()
+        dead_targets.add(gateway)
+        for path in ((ORIGIN, gateway), (gateway, ORIGIN)):
+            cluster.network.cut_path(*path, 100.0)
+        cluster.network.run_for(5.0)
+    assert len(dead_targets) == 3 and dead_targets.isdisjoint(list_gateways())

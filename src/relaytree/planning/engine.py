@@ -382,6 +382,10 @@ class PlanningEngine:
     def record_delay_results(self, results: dict[DelayedPath, bool]) -> None:
         self._planner.slow_links.record_probe_results(results)
 
+    def set_dead_links(self, links: frozenset[tuple[int, int]]) -> None:
+        """Replace the (source, target) links whose probes fail, although their source and their trunk work."""
+        self._planner.slow_links.dead_links.set_probed_links(links)
+
     def request_epoch(self) -> None:
         """Make the next `compute_plan` return an epoch, even if nothing changes."""
         self._schedule.add_cause(Cause.REQUEST)

@@ -27,6 +27,7 @@ from typing import NamedTuple
 from relaytree.controller.failure_detection.crash_checks import CrashChecks
 from relaytree.controller.failure_detection.delay_checks import DelayChecks
 from relaytree.controller.failure_detection.failover_trunks import list_failover_trunks
+from relaytree.controller.failure_detection.link_failures import LinkFailures
 from relaytree.controller.failure_detection.probe_router import ProbeRouter, ProbeState
 from relaytree.controller.failure_detection.site_partitions import SitePartitions
 from relaytree.controller.failure_detection.site_returns import SiteReturns
@@ -162,6 +163,7 @@ class FailureDetector:
         self._silences: dict[tuple[int, int | None], float] = {}  # Times, by the arguments of `record_silent_nodes`.
         self._blocked_reporters: set[int] = set()
         self._partitions = SitePartitions(self._start_data_probe, self._choose_remote_witness, self._is_in_service)
+        self.link_failures = LinkFailures()
         self.crash_checks = CrashChecks(self._start_witness_probe)
         self.successor_checks = SuccessorChecks(self._start_origin_ping, self._start_trunk_probe)
         self.delay_checks = DelayChecks(self._start_delay_probe)
@@ -287,6 +289,7 @@ class FailureDetector:
             probes.clear()
         self._site_returns.answer_times_s.clear()
         self._partitions.clear_verdicts()
+        self.link_failures.retain_suspected_links({})
         self.crash_checks.check_nodes(frozenset(), now_s)
         self._detour_checks.clear()
         self._failover_checks.clear()
@@ -325,6 +328,8 @@ class FailureDetector:
                 self._record_lost_nodes(self._probe_rounds.pop(key).pings.keys() - probe_round.returned_nodes, now_s)
             elif probe_round.is_complete_without(failed_suspects):
                 self._evaluate_nodes(self._probe_rounds.pop(key), failed_suspects, now_s)
+                self._evaluate_links(probe_round)
+        self.link_failures.retain_suspected_links(self._suspicions)
         self._evaluate_detour_checks(now_s)
         self._evaluate_failover_checks(now_s)
         is_scan_due = now_s >= self._next_scan_time_s
@@ -554,6 +559,13 @@ class FailureDetector:
             lost_nodes |= outcomes.keys() & closed_nodes
             self._record_lost_nodes(lost_nodes, now_s, may_be_premature=not probe_round.is_idle_origin_check)
             self._pending_site_pings |= {ping: lost_nodes for ping in pings.values() if not ping.is_complete}
+
+    def _evaluate_links(self, probe_round: _ProbeRound) -> None:
+        for probe, trunk_probe, _ in probe_round.cases:
+            if trunk_probe is not None and probe.peer is not None:
+                is_path_working = trunk_probe.outcome == probe_round.pings[probe.peer].outcome == _SUCCESS
+                has_only_link_failed = is_path_working and probe.outcome == ProbeOutcome.FAILURE
+                self.link_failures.record_result(probe.peer, probe.node, has_only_link_failed)
 
     def _evaluate_pending_site_pings(self, now_s: float) -> None:
         for ping in [ping for ping in self._pending_site_pings if ping.is_complete]:

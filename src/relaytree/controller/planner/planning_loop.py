@@ -95,6 +95,7 @@ class PlanningLoop:
         self._new_reports = ReportQueue()
         self.partitioned_nodes: frozenset[int] = frozenset()  # Empty on a follower.
         self._crashed_nodes: frozenset[int] = frozenset()
+        self._dead_links: frozenset[tuple[int, int]] = frozenset()
         self.switchover_trunks: frozenset[tuple[int, int]] = frozenset()  # Empty without a running engine.
         self.delayed_paths: frozenset[DelayedPath] = frozenset()  # Likewise.
         self._delay_results: dict[DelayedPath, bool] = {}
@@ -194,6 +195,12 @@ class PlanningLoop:
             self._crashed_nodes = nodes
             self._has_input.set()
 
+    def set_dead_links(self, links: frozenset[tuple[int, int]]) -> None:
+        if links != self._dead_links:
+            _logger.info("dead_links_changed", links=sorted(links))
+            self._dead_links = links
+            self._has_input.set()
+
     def set_successor_status(self, status: SuccessorStatus) -> None:
         if status != self._successor_status:
             self._successor_status = status
@@ -220,6 +227,7 @@ class PlanningLoop:
             _resolve_requests(self._epoch_requests, None)
             self._origin_incarnations.clear()
             self.partitioned_nodes = self._crashed_nodes = self._likely_lost_nodes = frozenset()
+            self._dead_links = frozenset()
         self._has_input.set()
 
     def notify_saved_epoch(self) -> None:
@@ -397,6 +405,7 @@ class PlanningLoop:
                     self.credentials,
                     partitioned_nodes=self.partitioned_nodes,
                     crashed_nodes=self._crashed_nodes,
+                    dead_links=self._dead_links,
                     successor_status=self._successor_status,
                     delay_results=self._delay_results,
                 )

@@ -249,6 +249,7 @@ class PlannerReplica:
         status = detector.successor_checks.check_successors(self.planning.switchover_trunks, now_s)
         self.planning.set_successor_status(status)
         self.planning.set_delay_results(detector.delay_checks.check_paths(self.planning.delayed_paths, now_s))
+        self.planning.set_dead_links(detector.link_failures.dead_links)
         self.planning.set_crashed_nodes(detector.crash_checks.crashed_nodes)
         lost = detector.lost_nodes, detector.lost_trunks
         if lost != self._published_lost:

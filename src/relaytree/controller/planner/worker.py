@@ -52,6 +52,7 @@ class PlanningInputs:
     credentials: tuple[Credential, ...] = ()
     partitioned_nodes: frozenset[int] = frozenset()
     crashed_nodes: frozenset[int] = frozenset()
+    dead_links: frozenset[tuple[int, int]] = frozenset()
     successor_status: SuccessorStatus = field(default_factory=SuccessorStatus)
     delay_results: dict[DelayedPath, bool] = field(default_factory=dict)  # From `DelayChecks.check_paths`.
     unix_time_offset_s: float = field(default_factory=lambda: time.time() - time.monotonic())
@@ -137,6 +138,7 @@ class WorkerState:
         if inputs.lost is not None:
             engine.set_lost(*inputs.lost)
         engine.set_crashed_nodes(inputs.crashed_nodes)
+        engine.set_dead_links(inputs.dead_links)
         engine.set_partitioned_nodes(inputs.partitioned_nodes)
         for node, incarnation in inputs.origin_incarnations.items():
             engine.register_origin(node, incarnation)

@@ -5,7 +5,7 @@ import math
 from relaytree.model.reports import NodeReport
 from relaytree.planning.tables.network import Network
 
-# Exceeds the time for a verdict on the parent or the trunk.
+# Exceeds the time for a verdict on the parent or the trunk. A link that probes have shown to be dead does not wait.
 _CONFIRMATION_TIME_S = 3.0
 _RENEWAL_INTERVAL_S = 15.0
 
@@ -15,6 +15,7 @@ class DeadLinks:
         self._network = network
         self._lost_nodes: frozenset[int] = frozenset()
         self._deadlines_s: dict[int, dict[int, float]] = {}  # By target, then by source. -inf: not started.
+        self._probed_links: frozenset[tuple[int, int]] = frozenset()
 
     @property
     def has_new_reports(self) -> bool:
@@ -32,10 +33,17 @@ class DeadLinks:
         for target, deadlines_s in list(self._deadlines_s.items()):
             self._set_sources(target, list(deadlines_s))
 
+    def set_probed_links(self, links: frozenset[tuple[int, int]]) -> None:
+        """Replace the (source, target) links that the failure detector has found dead."""
+        for source, target in links - self._probed_links:
+            if source in self._deadlines_s.get(target, ()):
+                self._deadlines_s[target][source] = -math.inf
+        self._probed_links = links
+
     def start_timers(self, now_s: float) -> None:
-        for deadlines_s in self._deadlines_s.values():
-            new_sources = [source for source, deadline_s in deadlines_s.items() if deadline_s == -math.inf]
-            deadlines_s.update(dict.fromkeys(new_sources, now_s + _CONFIRMATION_TIME_S))
+        for target, deadlines_s in self._deadlines_s.items():
+            for source in [source for source, deadline_s in deadlines_s.items() if deadline_s == -math.inf]:
+                deadlines_s[source] = now_s if (source, target) in self._probed_links else now_s + _CONFIRMATION_TIME_S
 
     def confirm_targets(self, now_s: float) -> list[int]:
         """Return the target of each dead link whose confirmation or renewal is due."""
