@@ -177,7 +177,7 @@ class FailureDetector:
         self._return_pings: dict[int, ProbeState] = {}
         self._site_returns = SiteReturns()
         self._return_probes: dict[tuple[SitePair, float], ProbeState] = {}  # By trunk and timeout.
-        # By (the peer's site, the prober's site): a check's first probe with its start, and the round once it is overdue.
+        # By (the peer's site, the prober's site): a check's first probe with its start, and its round once overdue.
         self._check_probes: dict[SitePair, tuple[ProbeState, float]] = {}
         self._check_probe_rounds: dict[SitePair, _ProbeRound] = {}
         # By suspected trunk: the probe rounds of the trunks that its repair may use, with their source sites.

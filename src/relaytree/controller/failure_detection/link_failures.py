@@ -1,4 +1,4 @@
-"""Finds the *dead* links between sites: their target's probes fail, although the source and the trunk work. Sans-I/O."""
+"""Finds the *dead* links between sites: the target's probes fail, although the source and the trunk work. Sans-I/O."""
 
 from collections.abc import Mapping, Sequence
 
