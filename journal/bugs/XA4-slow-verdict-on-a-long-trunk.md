@@ -23,3 +23,8 @@ throughout; a congested link delivers heartbeats, and keeps the whole timeout. T
   that lasts 0.1 s causes up to 40 probes of detours. The probe of a slow trunk shows a heal only at 20 ms over the declared delay, as on short trunks.
 - **Remains.** A trunk with a single reporter gains only the first change, unless both sites have one node.
 - **Tests.** `tests/virtual_time/test_long_trunk_cuts.py` and `tests/controller/test_shared_probes.py`.
+
+## Random faults
+
+Of the same 40 new seeds of `relaytree search`, 2 failed before these changes, 3 with all three, and 4 with [DA4](DA4-join-after-the-loss-of-an-idle-resource.md)'s fix too. The further ones were a slow heal (93039)
+and a refusal during a throttle (93023). Neither run has a verdict on a trunk. Their two scenarios, with four other seeds each, failed 7 of 8 times before and 5 of 8 after. So the search shows neither harm nor gain.
