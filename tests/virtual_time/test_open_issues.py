@@ -65,7 +65,6 @@ async def cut_two_trunks(phase_s, run):
 
 @pytest.mark.xfail(reason="CJ2", strict=True, raises=AssertionError)
 def test_streams_survive_simultaneous_cuts_of_two_of_three_trunks(tmp_path):
-    """Real processes already fail at 45 ms, in most runs."""
     for phase_s, delay_ms in itertools.product(PHASES_S, (70, 45)):
         trunks = [("cloud", site, 8, 0.5) for site in "abc"] + [(*sites, delay_ms, 0.1) for sites in ("ab", "ac", "bc")]
         trunks += [("a", "x", delay_ms, 0.1), ("b", "x", delay_ms, 0.3), ("c", "x", delay_ms, 0.9)]
