@@ -582,3 +582,12 @@ def test_only_a_partition_raises_the_limit_on_simultaneous_checks(is_cut, expect
     cluster.run_for(0.2)
     witnessed_edges = {probe.peer for probe in cluster.sent_probes if probe.timeout_s < 1} & set(edges)
     assert len(witnessed_edges) == expected_count
+
+
+def test_edge_that_was_blocked_only_briefly_is_partitioned():
+    cluster, (parent, _, edge) = Cluster(), SITE_1
+    cluster.cut_links.add(frozenset({parent, edge}))
+    for is_blocked, duration_s in ((False, 0.1), (True, 0.1), (False, 0.6)):
+        cluster.detector.set_suspicions(edge, [parent], is_blocked)
+        cluster.run_for(duration_s)
+    assert cluster.detector.partitioned_nodes == {edge}

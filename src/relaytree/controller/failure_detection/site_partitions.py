@@ -46,6 +46,7 @@ class _Check:
     start_time_s: float
     parent: int
     attempts: list[_Attempt]
+    was_blocked: bool = False  # At any time during the check.
     verdict_time_s: float = math.inf  # Unless the edge's second probe succeeds before it.
 
 
@@ -90,6 +91,7 @@ class SitePartitions:
         """Only `blocked_edges`, which have viewers of a channel that no parent has admitted, become partitioned."""
         for edge, check in list(self._checks.items()):
             attempts = check.attempts
+            check.was_blocked |= edge in blocked_edges
             if attempts[0].probe.outcome == ProbeOutcome.SUCCESS:
                 self.unreachable_parents.pop(edge, None)
             if now_s < check.start_time_s + PROBE_ROUND_INTERVAL_S:
@@ -103,7 +105,7 @@ class SitePartitions:
                 else:
                     del self._checks[edge]
             elif now_s >= check.verdict_time_s:
-                if edge in blocked_edges:
+                if check.was_blocked:
                     self.unreachable_parents[edge] = check.parent
                 del self._checks[edge]
             elif attempts[0].is_complete and attempts[1].is_partition_indicated:
