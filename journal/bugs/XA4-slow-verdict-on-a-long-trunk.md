@@ -1,4 +1,4 @@
-# XA4: the verdict on a long trunk left no time for its repair
+# XA4: the verdict on a long trunk left no time for its repair (partly fixed)
 
 - **Found by** an independent tester (a model), on real processes.
 - **Symptom.** On a ring of 25 to 54 ms trunks, a cut of the longest ended a stream although the other half was idle. The epoch came 1.5 to 1.8 s after the cut.
@@ -17,12 +17,14 @@ Verdicts on virtual time, as the mean of four phases, with each change added to 
 The last change overlaps the timeout with the report and the request. It is limited to the probe's own round trips and to 0.25 s, so short trunks hardly change. It applies only if the link stays silent
 throughout; a congested link delivers heartbeats, and keeps the whole timeout. The verdict still requires a second pair of nodes, so the leader also asks a second reporter.
 
+- **Reverted.** With that last change, the stored scenario of VT4 also had one keyframe 109 ms late, and a refused replay. Without it, it has only VT4's ended streams. The cause was not found.
+  Its commit is "Count a reporter's probe timeout from the start of its suspicion". The tester's case passed once with it, and was not repeated without it.
 - **Not chosen.** A node could probe at its suspicion, unasked. That gains the same, but the leader could neither limit those probes nor lengthen their timeouts.
   A shorter timeout for all probes would add false verdicts on starved machines.
-- **Cost.** A silence on a long trunk becomes a verdict about as early as on a short one, so more brief outages cause two epochs. A backdated probe opens two connections. A suspicion on a long trunk
+- **Cost.** A suspicion on a long trunk
   that lasts 0.1 s causes up to 40 probes of detours. The probe of a slow trunk shows a heal only at 20 ms over the declared delay, as on short trunks.
-- **Remains.** A trunk with a single reporter gains only the first change, unless both sites have one node.
-- **Tests.** `tests/virtual_time/test_long_trunk_cuts.py` and `tests/controller/test_shared_probes.py`.
+- **Remains.** The verdict still follows the report and the request.
+- **Tests.** `tests/virtual_time/test_long_trunk_cuts.py`.
 
 ## Random faults
 

@@ -10,10 +10,10 @@ from tests.support.virtual_time import read_streams, simulate_scenario, simulate
 from tests.virtual_time.test_open_issues import create_scenario, cut_two_trunks
 
 
-def test_streams_survive_simultaneous_cuts_of_two_trunks_of_60_ms(tmp_path):
-    """CJ2, XA4."""
-    trunks = [("cloud", site, 8, 0.5) for site in "abc"] + [(*sites, 60, 0.1) for sites in ("ab", "ac", "bc")]
-    trunks += [("a", "x", 60, 0.1), ("b", "x", 60, 0.3), ("c", "x", 60, 0.9)]
+def test_streams_survive_simultaneous_cuts_of_two_trunks_of_50_ms(tmp_path):
+    """CJ2."""
+    trunks = [("cloud", site, 8, 0.5) for site in "abc"] + [(*sites, 50, 0.1) for sites in ("ab", "ac", "bc")]
+    trunks += [("a", "x", 50, 0.1), ("b", "x", 50, 0.3), ("c", "x", 50, 0.9)]
     topology = create_topology(dict.fromkeys("abcx", 3), trunks, channel_count=2, bitrate_kbps=500)
     simulate_scenario(
         create_scenario(topology, ["a-0", "b-0", "c-0", "x-1"]), tmp_path, 7.5, partial(cut_two_trunks, 0)

@@ -35,8 +35,6 @@ FOLLOWER_FALLBACK_TIMEOUT_S = 1.5 * PLANNER_HEARTBEAT_INTERVAL_S
 # A busy node answers within this time, plus the round trips. It also bounds the round trip that a frontend adds.
 PING_TIMEOUT_S = 0.3
 DATA_PROBE_TIMEOUT_S = PING_TIMEOUT_S + 2 * TICK_INTERVAL_S
-# Behind a long trunk, up to this much of a probe's timeout overlaps the suspicion's report and the probe's request.
-MAX_PROBE_BACKDATING_S = DATA_PROBE_TIMEOUT_S - 4 * TICK_INTERVAL_S
 SITE_PING_DELAY_S = PING_TIMEOUT_S / 4  # The time for a suspect's answer before the rest of its site is pinged.
 # After this time, a probe round with enough failed probes awaits no others. Later, a failover would end its streams.
 SLOW_PROBER_TIMEOUT_S = 1.5 * DATA_PROBE_TIMEOUT_S

@@ -107,8 +107,6 @@ class Probe(_Message):
     node: NodeIndex
     peer: NodeIndex | None
     timeout_s: Annotated[float, msgspec.Meta(gt=0, le=MAX_PROBE_TIMEOUT_S)]
-    # If `node` suspects `peer` throughout, `timeout_s` counts from the start of that, but at most this much earlier.
-    max_backdating_s: Annotated[float, msgspec.Meta(ge=0, le=MAX_PROBE_TIMEOUT_S)] = 0.0
 
 
 class ProbeOutcome(IntEnum):

@@ -38,7 +38,6 @@ from relaytree.controller.timing import (
     DISCONNECTION_TIMEOUT_S,
     FIRST_CONNECTION_TIMEOUT_S,
     MAX_LEADER_SILENCE_S,
-    MAX_PROBE_BACKDATING_S,
     MIN_LEADER_SILENCE_S,
     PING_TIMEOUT_S,
     PROBE_ROUND_INTERVAL_S,
@@ -96,8 +95,6 @@ class _ProbeRound:
     is_site_loss_likely: bool = False  # At some time, the loss of the whole site lacked only the timeouts of its pings.
     unawaited_nodes: frozenset[int] = frozenset()  # Their pings have long timeouts, and delay no verdict.
     returned_nodes: set[int] = field(default_factory=set)  # After another verdict, so their results are outdated.
-    # By a case's first probe: one along its trunk from a second reporter, which fails earlier than its `trunk_probe`.
-    second_reporter_probes: dict[ProbeState, ProbeState] = field(default_factory=dict)
     child_sites: dict[tuple[int, int], bool] = field(
         default_factory=dict
     )  # By (suspect, site): whether it has a child.
@@ -317,7 +314,6 @@ class FailureDetector:
                 }
                 if not key.has_long_timeouts:
                     probe_round.unawaited_nodes = frozenset(filter(self._scales.has_long_timeouts, nodes))
-            self._start_second_reporter_probes(site, probe_round, now_s)
             self._start_detour_checks(site, probe_round, now_s)
             self._start_failover_checks(probe_round, now_s)
             self._evaluate_trunks(site, probe_round, now_s)
@@ -449,7 +445,7 @@ class FailureDetector:
             self._probe_rounds[key] = _ProbeRound(now_s, pings, cases, prober_pings, [], is_idle_origin_check)
 
     def _start_case(self, prober: int, suspect: int, now_s: float, timeout_s: float = DATA_PROBE_TIMEOUT_S) -> _Case:
-        start_probe = partial(self._start_data_probe, now_s=now_s, timeout_s=timeout_s, is_backdated=True)
+        start_probe = partial(self._start_data_probe, now_s=now_s, timeout_s=timeout_s)
         probe = start_probe(prober, suspect)
         prober_site, site = self._topology.nodes[prober].site, self._topology.nodes[suspect].site
         if prober_site == site:
@@ -460,27 +456,6 @@ class FailureDetector:
         )
         witness = self._choose_witness(site, excluded_site=prober_site)
         return _Case(probe, trunk_probe, None if witness is None else start_probe(witness, suspect))
-
-    def _start_second_reporter_probes(self, site: int, probe_round: _ProbeRound, now_s: float) -> None:
-        """Only a reporter can backdate its probe. The second one often reports just after the start of the round."""
-        nodes, probes = self._topology.nodes, probe_round.second_reporter_probes
-        for probe, trunk_probe, _ in probe_round.cases:
-            if trunk_probe is None or trunk_probe.is_complete or probe.is_complete or probe in probes:
-                continue
-            prober_site = nodes[probe.node].site
-            if self._compute_probe_duration_s((site, prober_site)) < SCAN_INTERVAL_S:
-                continue
-            # Like `trunk_probe`, it shares an end with `probe` only in a site without another node.
-            pairs = (
-                (reporter, source)
-                for reporter in self._site_nodes[prober_site]
-                for source in filter(self._is_in_service, self._suspicions.get(reporter, ()))
-                if nodes[source].site == site and self._is_available(reporter)
-                if (reporter != probe.node or trunk_probe.node == probe.node)
-                and (source != probe.peer or trunk_probe.peer == probe.peer)
-            )
-            if pair := next(pairs, None):
-                probes[probe] = self._start_data_probe(*pair, now_s, is_backdated=True)
 
     def _start_extra_probes(self, site: int, suspects: list[int], now_s: float) -> list[ProbeState]:
         """Several cuts can silence a suspect's pings and its witness together."""
@@ -496,8 +471,9 @@ class FailureDetector:
             if probe.outcome != ProbeOutcome.FAILURE or probe.peer is None or trunk_probe is None:
                 continue
             trunk = site, self._topology.nodes[probe.node].site
-            outcomes = trunk_probe.outcome, probe_round.second_reporter_probes.get(probe, trunk_probe).outcome
-            is_cut = _SUCCESS not in outcomes and (ProbeOutcome.FAILURE in outcomes or probe_round.is_complete)
+            is_cut = trunk_probe.outcome != _SUCCESS and (
+                trunk_probe.outcome == ProbeOutcome.FAILURE or probe_round.is_complete
+            )
             ping = probe_round.pings[probe.peer]
             is_serving = ping.outcome == _SUCCESS or probe.peer in probe_round.get_reached_nodes()
             has_returned = self._trunk_return_times_s.get(trunk, -math.inf) >= probe_round.start_time_s
@@ -756,13 +732,11 @@ class FailureDetector:
         return None if witness is None else self._start_data_probe(witness, peer, now_s)
 
     def _start_data_probe(
-        self, node: int, peer: int, now_s: float, timeout_s: float = DATA_PROBE_TIMEOUT_S, is_backdated: bool = False
+        self, node: int, peer: int, now_s: float, timeout_s: float = DATA_PROBE_TIMEOUT_S
     ) -> ProbeState:
         sites = self._topology.nodes[peer].site, self._topology.nodes[node].site
-        duration_s = self._compute_probe_duration_s(sites)
-        timeout_s = timeout_s * self._scales.get_scale(node, peer, sites) + duration_s
-        max_backdating_s = min(duration_s, MAX_PROBE_BACKDATING_S) if is_backdated else 0.0
-        return self._router.start_probe(node, peer, timeout_s, now_s, max_backdating_s)
+        timeout_s = timeout_s * self._scales.get_scale(node, peer, sites) + self._compute_probe_duration_s(sites)
+        return self._router.start_probe(node, peer, timeout_s, now_s)
 
     def _compute_probe_duration_s(self, sites: SitePair) -> float:
         delay_s = self._trunk_delays_s.get(sites) or self._trunk_delays_s.get(sites[::-1], 0.0)

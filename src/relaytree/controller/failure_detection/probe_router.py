@@ -83,11 +83,9 @@ class ProbeRouter:
         for name in self._frontends.keys() - self.get_live_frontends(now_s):
             self._abandon_probes(name)
 
-    def start_probe(
-        self, node: int, peer: int | None, timeout_s: float, now_s: float, max_backdating_s: float = 0.0
-    ) -> ProbeState:
+    def start_probe(self, node: int, peer: int | None, timeout_s: float, now_s: float) -> ProbeState:
         names = {name for name in self.get_live_frontends(now_s) if node in self._frontends[name].nodes}
-        probe = Probe(next(self._probe_ids), node, peer, timeout_s, max_backdating_s)
+        probe = Probe(next(self._probe_ids), node, peer, timeout_s)
         state = ProbeState(node, peer, names)
         for name in names:
             self._frontends[name].unsent_probes.append(probe)

@@ -399,7 +399,7 @@ class Frontend:
         timeout_s += 0 if probe.peer is None else PING_TIMEOUT_S
         requester = None if link is None else (link, link.connection, probe.probe_id)
         self._probes[probe_id] = _ForwardedProbe(session, now_s, now_s + timeout_s, requester)
-        session.connection.send(Probe(probe_id, probe.node, probe.peer, probe.timeout_s, probe.max_backdating_s))
+        session.connection.send(Probe(probe_id, probe.node, probe.peer, probe.timeout_s))
 
     def _handle_probe_result(self, session: NodeSession, result: ProbeResult) -> None:
         probe = self._probes.get(result.probe_id)

@@ -149,8 +149,7 @@ class ControlClient:
         self._next_urgent_report_time_s = 0.0
         self._urgent_report_budget = TokenBucket(self._loop.time(), URGENT_REPORT_BURST_COUNT)
         self._urgent_report_budget.set_rate(self._loop.time(), URGENT_REPORTS_PER_S, URGENT_REPORT_BURST_COUNT)
-        self._peer_probes: dict[tuple[int, float, float], asyncio.Task[bool | None]] = {}
-        self._suspicion_times_s: dict[int, float] = {}  # By suspected source: the time of its first report.
+        self._peer_probes: dict[tuple[int, float], asyncio.Task[bool | None]] = {}
         self._is_verification_due = asyncio.Event()
         self._cut_sites: tuple[str, ...] = ()
         self._cut_sites_expiry_s = 0.0
@@ -313,8 +312,6 @@ class ControlClient:
             return False
         plan, state = self._node.plan, self._node.create_report(is_snapshot)
         self.complete_report(state)
-        times_s, now_s = self._suspicion_times_s, self._loop.time()
-        self._suspicion_times_s = {source: times_s.get(source, now_s) for source in state.suspected_sources}
         is_origin = plan.directory.nodes[plan.index].role == "origin"
         if self.pool.has_tunnel or is_origin:
             self._is_verification_due.set()
@@ -329,7 +326,7 @@ class ControlClient:
         self._sequence += 1
         report = SequencedReport(self._start_epoch, self._sequence, state, pack_channel_values(viewer_counts))
         report.is_periodic, report.lag_ms = is_periodic, lag_ms
-        if now_s < self._cut_sites_expiry_s:
+        if self._loop.time() < self._cut_sites_expiry_s:
             report.cut_sites = self._cut_sites
         encoded_report = encode_message(report)
         self._previous_encoded_state = encoded_state
@@ -357,21 +354,9 @@ class ControlClient:
             send_result(self._node.plan.epoch is not None)
         elif peer < self.get_node_count():
             # A probe round must not wait for the longer timeout of a routine check.
-            if (key := (peer, probe.timeout_s, probe.max_backdating_s)) not in self._peer_probes:
+            if (key := (peer, probe.timeout_s)) not in self._peer_probes:
                 # A failure counts toward a verdict, and both ends of the probe may wait for a CPU.
                 timeout_s = probe.timeout_s + 2 * self.pool.host_delay_s
-                self._peer_probes[key] = self._tasks.create_task(
-                    self._probe_peer(peer, timeout_s, probe.max_backdating_s)
-                )
+                self._peer_probes[key] = self._tasks.create_task(self._node.probe_peer(peer, timeout_s))
                 self._loop.call_later(PROBE_SHARING_DURATION_S, self._peer_probes.pop, key)
             self._tasks.create_task(await_result(self._peer_probes[key]))
-
-    async def _probe_peer(self, peer: int, timeout_s: float, max_backdating_s: float) -> bool | None:
-        """The attempt with the whole `timeout_s` decides, unless `peer` is suspected throughout a backdated one."""
-        attempt = self._tasks.create_task(self._node.probe_peer(peer, timeout_s))
-        if max_backdating_s and (suspicion_time_s := self._suspicion_times_s.get(peer)) is not None:
-            backdating_s = min(self._loop.time() - suspicion_time_s, max_backdating_s)
-            is_successful = await self._node.probe_peer(peer, timeout_s - backdating_s)
-            if is_successful or (self._suspicion_times_s.get(peer) == suspicion_time_s and not attempt.done()):
-                return is_successful
-        return await attempt
