@@ -24,9 +24,9 @@ def add_stop(history, node, time_s, exit_time_s):
     history.faults[-1] = replace(history.faults[-1], is_planned=True)
 
 
-def check_with_scheduled_operation(history, operation):
+def check_with_scheduled_operation(history, *operations):
     directory = history.write() / "scenario"
-    write_scenario(replace_fields(read_scenario(directory), operations=(operation,)), directory)
+    write_scenario(replace_fields(read_scenario(directory), operations=operations), directory)
     return check_directory(history.directory)
 
 
@@ -140,14 +140,24 @@ def test_backlog_excuses_refusals_only_until_free_capacity_can_have_carried_it(h
     assert check_with_stall(history) == expected
 
 
-@pytest.mark.parametrize(("has_fault", "expected"), [(False, set()), (True, {"stall"})])
-def test_backlog_does_not_extend_the_deadline_after_a_fault(history, has_fault, expected):
+@pytest.mark.parametrize(("fault_time_s", "expected"), [(None, set()), (8, {"stall"}), (5.9, {"stall"})])
+def test_backlog_does_not_extend_the_deadline_after_a_fault(history, fault_time_s, expected):
     set_trunk_capacities(history, 2, 1)
-    if has_fault:
-        history.add_fault("pause", "node:origin", 8, 0.1)
+    if fault_time_s:
+        history.add_fault("pause", "node:origin", fault_time_s, 0.1)
     for frame in history.west.frames[history.west.get_index(6) : history.west.get_index(12)]:
         frame.time_s = min(frame.time_s + 0.5, 12)
     assert check_with_stall(history) == expected
+
+
+def test_backlogs_of_channels_that_are_not_on_the_path_excuse_no_delay(history):
+    for index in range(60):
+        history.add_channel(f"other-{index}")
+    operations = [Operation(5, "stall", f"channel:{channel.name}", 1) for channel in history.topology.channels]
+    for operation in operations:
+        add_operation(history, "stall", operation.target, 5, 6)
+    history.west.hold_frames(6, 6.9)
+    assert "delay" in check_with_scheduled_operation(history, *operations)
 
 
 def test_backlog_excuses_no_silent_stall(history):

@@ -22,6 +22,7 @@ MAX_BACKLOG_DURATION_S = 10.0
 class Backlog(NamedTuple):
     """The interval in which a pair may be late."""
 
+    stall_time_s: float
     start_time_s: float
     end_time_s: float
     permits_end: bool  # No path can carry it within `MAX_BACKLOG_DURATION_S`.
@@ -49,17 +50,17 @@ def find_backlogs(observations: Observations, channel: int, edge: int) -> Iterat
         if permits_end and has_majority:
             full_links = [each for each in upstream if durations_s[each] >= MAX_BACKLOG_DURATION_S]
             permits_end = not _has_detour(observations, edge, full_links, stall_time_s, start_time_s)
-        yield Backlog(start_time_s, previous_end_time_s + bound_s, permits_end)
+        yield Backlog(stall_time_s, start_time_s, previous_end_time_s + bound_s, permits_end)
 
 
 def _compute_transfer_duration_s(
     observations: Observations, subscription: Subscription, stall_time_s: float, end_time_s: float, capacity: Capacity
 ) -> float:
     """Return the time that the link needs for the backlogs of all its channels whose stalls end near `end_time_s`."""
-    link = subscription.parent, subscription.child
+    link, last_transfer_s = (subscription.parent, subscription.child), end_time_s + MAX_BACKLOG_DURATION_S
     backlog_kbit = sum(
         compute_backlog_kbit(observations, channel, last_time_s - first_time_s)
-        for channel in range(len(observations.topology.channels))
+        for channel in observations.subscriptions.find_competing_channels(subscription, stall_time_s, last_transfer_s)
         for first_time_s, last_time_s in observations.operations.list_stalls_s(channel)
         if first_time_s <= end_time_s and stall_time_s <= last_time_s
     )

@@ -65,6 +65,6 @@ def _is_bound_applicable(stream: Stream) -> NDArray[np.bool_]:
         mask &= (times_s < first_time_s) | (last_time_s < times_s)
     for start_time_s, end_time_s in stream.pair.slowdown_intervals_s:
         mask &= (times_s < start_time_s) | (end_time_s + RECOVERY_LIMIT_S < times_s)
-    for start_time_s, end_time_s, _ in stream.pair.backlogs:
+    for _, start_time_s, end_time_s, _ in stream.pair.backlogs:
         mask &= (times_s < start_time_s) | (end_time_s < times_s)
     return mask

@@ -26,7 +26,7 @@ def check_stalls(stream: Stream) -> Iterator[Violation]:
     is_live[:1] = True
     for backlog in pair.backlogs:  # Its late frames count, until a fault sets the deadline.
         fault_times_s = (each.start_time_s for each in pair.upstream_outages)
-        last_time_s = min([backlog.end_time_s, *(each for each in fault_times_s if each > backlog.start_time_s)])
+        last_time_s = min([backlog.end_time_s, *(each for each in fault_times_s if each > backlog.stall_time_s)])
         is_live |= (backlog.start_time_s <= stream.receive_times_s) & (stream.receive_times_s <= last_time_s)
     times_s, send_times_s = stream.receive_times_s[is_live], stream.send_times_s[is_live]
     if request.keepalive_times_s:

@@ -49,6 +49,19 @@ class SubscriptionTimeline:
                         pending_nodes.append(subscription.parent)
         return upstream
 
+    def find_competing_channels(self, subscription: Subscription, first_time_s: float, last_time_s: float) -> set[int]:
+        """Return the channels that used the sender or the trunk of `subscription` at some time of the interval."""
+        nodes = self._topology.nodes
+        sites = nodes[subscription.parent].site, nodes[subscription.child].site
+        return {
+            each.channel
+            for subscriptions in self._by_child.values()
+            for each in subscriptions
+            if each.grant_time_s <= last_time_s and first_time_s <= each.latest_close_time_s
+            if each.parent == subscription.parent
+            or (sites[0] != sites[1] and (nodes[each.parent].site, nodes[each.child].site) == sites)
+        }
+
     def is_downstream(self, channel: int, edge: int, outage: Outage, last_time_s: float = 0.0) -> bool:
         """Return whether the pair's frames passed the fault's target in its first 2 s or until `last_time_s`."""
         if outage.is_planner_fault:
