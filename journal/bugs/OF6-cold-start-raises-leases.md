@@ -41,4 +41,4 @@ With terms, a growth doubles the sizing of the join headroom, and an epoch that 
 a start now costs 1.09 times the order on average instead of 1.34. Nine cost over 1.1 instead of 29. One rose from 1.55 to 1.69, because a full plan moved its standby trees to other trunks.
 
 **Test.** `test_guess_*`, `test_measured_descriptor_*` and `test_headroom_for_a_growth_*` in `tests/planning/test_leases.py`, and `test_cold_start_stays_within_an_order_with_terms` in `tests/bill_model/test_order.py`,
-whose last case is expected to fail.
+whose last case is expected to fail. The two costs on a full lease are the known issues OF6A and OF6B, with expected failures in the first file.

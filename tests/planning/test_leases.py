@@ -343,3 +343,84 @@ def test_headroom_for_a_growth_uses_only_what_is_leased():
     assert list_leased_rates_mbps(results) == [size_mbps]
     assert max(get_lease(result.plan).reserved_mbps for result in results) > 0.98 * size_mbps
     assert not any(len(result.plan.refusals) or result.statistics.unprotected_pair_count for result in results)
+
+
+@pytest.mark.parametrize("sizes_mbps", [(10, 100), ()])
+def test_running_term_stays_billed_after_its_tariff_is_removed(sizes_mbps):
+    driver = EngineDriver(create_leased_topology(lease_sizes_mbps=sizes_mbps, min_term_s=300), MANY_PAIRS, SETTINGS)
+    driver.settle()
+    driver.set_viewers(MANY_PAIRS[2:], 0)
+    driver.settle(70)
+    old_lease = get_lease(driver.plan)
+    for _ in range(2):
+        lease = apply_tariff(driver)
+        assert (lease.leased_mbps, lease.term_end_time_s) == (old_lease.leased_mbps, old_lease.term_end_time_s)
+        driver.settle(100)
+        assert compute_plan_bill(driver.plan).origin == pytest.approx(old_lease.monthly_cost)
+    driver.settle(60)
+    assert list_leases(driver.plan) == []
+
+
+def test_term_of_a_removed_tariff_limits_no_reservation():
+    driver = EngineDriver(create_leased_topology(lease_sizes_mbps=(10,), min_term_s=300), FEW_PAIRS, SETTINGS)
+    driver.settle()
+    old_lease = apply_tariff(driver)
+    driver.set_viewers(MANY_PAIRS, 1)
+    assert not driver.settle().refused_pairs
+    lease = get_lease(driver.plan)
+    assert (lease.leased_mbps, lease.term_end_time_s) == (10, old_lease.term_end_time_s)
+    assert compute_plan_bill(driver.plan).origin == pytest.approx(PRICE * lease.reserved_mbps)
+
+
+@pytest.mark.xfail(reason="OF6A", strict=True, raises=AssertionError)
+def test_new_stream_keeps_its_guess_on_a_full_lease():
+    driver, guess, minimum = create_guessed_stream(lease_sizes_mbps=(1000,), committed_mbps=10)
+    report_guess(driver, guess, minimum)
+    assert driver.plan.get_descriptor(0) == guess
+
+
+@pytest.mark.xfail(reason="OF6B", strict=True, raises=AssertionError)
+def test_growth_keeps_its_join_headroom_on_a_full_lease():
+    def compute_peak_join_limit_kbps(results):
+        return max(each.plan.links["join_limit_kbps"][each.plan.links["source"] == 0].sum() for each in results)
+
+    expected = play_growth(committed_mbps=1).results
+    size_mbps = round(1.3 * get_lease(expected[-1].plan).reserved_mbps)
+    results = play_growth(lease_sizes_mbps=(size_mbps, 1000), min_term_s=1000).results
+    assert compute_peak_join_limit_kbps(results) > 0.95 * compute_peak_join_limit_kbps(expected)
+
+
+def lose_relay(capacity_mbps):
+    """Return the successive leases. The relay's reservation is not released while its successor requests that rate."""
+    tariff = {"lease_sizes_mbps": (1000,), "min_term_s": 1000, "committed_mbps": 50, "capacity_mbps": capacity_mbps}
+    driver = EngineDriver(create_leased_topology(**tariff), MANY_PAIRS + [(0, 2), (0, 3)], SETTINGS)
+    driver.settle()
+    links = driver.plan.links[driver.plan.links["source"] == 0]
+    driver.engine.set_lost({int(links["target"][links["reserved_kbps"].argmax()])}, set())
+    for _ in range(2):
+        driver.engine.request_epoch()
+        driver.run_for(1, is_acknowledging=False)
+    return list_leased_rates_mbps(driver.results)
+
+
+def test_lost_relay_raises_no_lease_above_the_capacity():
+    assert lose_relay(capacity_mbps=50) == [50]
+
+
+@pytest.mark.xfail(reason="XF2", strict=True, raises=AssertionError)
+def test_lost_relay_raises_no_lease_with_a_term():
+    assert lose_relay(capacity_mbps=10_000) == [50]
+
+
+@pytest.mark.parametrize(
+    "pairs",
+    [FEW_PAIRS, pytest.param(MANY_PAIRS, marks=pytest.mark.xfail(reason="XF1", strict=True, raises=AssertionError))],
+)
+def test_requests_for_channels_without_a_publisher_raise_no_lease(pairs):
+    driver = EngineDriver(create_leased_topology(lease_sizes_mbps=(10, 1000), min_term_s=1000), FEW_PAIRS, SETTINGS)
+    for _ in range(10):
+        driver.engine.handle_report(NodeReport(0, 1, driver.plan.epoch, published_channels=[0, 1]))
+        driver.run_for(1)
+    driver.set_viewers(pairs, 1)
+    driver.run_for(2)
+    assert list_leased_rates_mbps(driver.results) == [10]

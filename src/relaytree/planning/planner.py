@@ -131,8 +131,9 @@ class Planner:
     def restore_leases(self, saved_plan: Plan) -> None:
         """Adopt the leases of `saved_plan`, whose reservations are restored. The trunks without either are closed."""
         network = self.network
-        if network.tariffs.has_leases:
+        if network.tariffs.has_leases or len(saved_plan.leases):
             self.leases.restore_plan(saved_plan)
+        if network.tariffs.has_leases:
             reserved_kbps = network.sum_by_trunk(network.state.ledger["reserved_kbps"][: network.link_count])
             is_unused = (network.lease_targets_kbps == 0) & (reserved_kbps == 0)
             self.graph.close_trunks(is_unused & self.editor.is_lease_aware)

@@ -297,7 +297,8 @@ def _estimate_in_worker(
     cluster.apply_change(change)
     outcome = cluster.settle_leases(cluster.run_until_settled(_FULL_PLAN_COUNT))
     settled_plan, unchanged_outcomes = cluster.engine.plan, []
-    has_leases = any(trunk.is_leased for trunk in old_topology.trunks)  # Those would differ for the same routes.
+    # Leases would differ for the same routes.
+    has_leases = len(plan.leases) > 0 or any(trunk.is_leased for trunk in old_topology.trunks)
     if not has_leases and _is_at_least_as_capable(old_topology, settled_plan.topology):
         bill = compute_bill(old_topology, settled_plan.links)
         unchanged_outcomes.append(msgspec.structs.replace(outcome, bill=bill))

@@ -28,6 +28,10 @@ class Leases:
         self._unix_time_s = 0.0
         self._clear_leases()
 
+    def has_leases(self) -> bool:
+        """A running term outlasts its tariff. It is then billed like a commitment, and limits no reservation."""
+        return self._tariffs.has_leases or bool(self._leased_kbps.any())
+
     def _clear_leases(self) -> None:
         trunk_count = len(self._network.trunks)
         self._leased_kbps, self._ordered_kbps, self._term_end_times_s, self._terms_s = np.zeros((4, trunk_count))
@@ -37,11 +41,12 @@ class Leases:
     def restore_plan(self, plan: Plan) -> None:
         """Adopt the leases of `plan`. Its topology may have other trunks and tariffs."""
         self._clear_leases()
+        has_history = self._tariffs.has_history
         indexes = {trunk.sites: index for index, trunk in enumerate(self._network.topology.trunks)}
         old_trunks = {trunk.sites: trunk for trunk in plan.topology.trunks}
         saved_leases = {(row.source_site, row.target_site): row for row in decode_state(plan.planner_state).leases}
         for source, target, leased_kbps, end_time_s in plan.leases.tolist():
-            if (index := indexes.get((source, target))) is None or not self._tariffs.has_history[index]:
+            if (index := indexes.get((source, target))) is None or not (end_time_s or has_history[index]):
                 continue
             if (row := saved_leases.get((source, target))) is None:  # A mere commitment, or from an earlier release.
                 trunk = old_trunks.get((source, target), self._network.topology.trunks[index])
@@ -68,8 +73,8 @@ class Leases:
         """Return the most that each trunk may reserve, given the rates that its lease must cover."""
         tariffs, ordered_kbps, time_s = self._tariffs, self._ordered_kbps, self._unix_time_s
         required_kbps, has_term_ended = required_kbps * tariffs.has_history, time_s >= self._term_end_times_s
-        # After its term, an order ends at once if an `apply` has removed its size, or has committed to as much.
-        ordered_kbps[has_term_ended & (self._round_up_order(ordered_kbps) != ordered_kbps)] = 0
+        # After its term, an order ends at once if an `apply` has removed its size or tariff, or has committed to it.
+        ordered_kbps[has_term_ended & (self._round_up_order(ordered_kbps) * tariffs.has_history != ordered_kbps)] = 0
         lower_kbps = self._round_up_order(required_kbps / (1 - _FALL_MARGIN))
         is_held = lower_kbps < ordered_kbps
         self._hold_start_times_s = np.where(is_held, self._hold_start_times_s.clip(max=time_s), np.inf)
@@ -96,7 +101,7 @@ class Leases:
 
     def create_table(self) -> Table:
         """Return `Plan.leases`."""
-        if not self._tariffs.has_leases:
+        if not self.has_leases():
             return np.empty(0, LEASE_DTYPE)
         rows = self._order[self._leased_kbps[self._order] > 0]
         table, trunks = np.empty(len(rows), LEASE_DTYPE), self._network.trunks[rows]
@@ -106,9 +111,10 @@ class Leases:
 
     def list_saved_rows(self) -> list[SavedLease]:
         """Return `SavedState.leases`."""
-        if not self._tariffs.has_leases:
+        if not self.has_leases():
             return []
-        rows, trunks = np.flatnonzero(self._tariffs.has_history & (self._leased_kbps > 0)), self._network.trunks
+        is_saved = (self._tariffs.has_history & (self._leased_kbps > 0)) | (self._ordered_kbps > 0)
+        rows, trunks = np.flatnonzero(is_saved), self._network.trunks
         columns = self._ordered_kbps, self._terms_s, self._hold_start_times_s, self._lower_kbps
         values = (column[rows].tolist() for column in (trunks["source_site"], trunks["target_site"], *columns))
         return list(map(SavedLease, *values))

@@ -352,14 +352,16 @@ def _grant_requests(
         divide_limits(table, capacities_kbps, optional_kbps, leased_kbps, float(min_channel_kbps), sums)
         return table
 
-    if network.tariffs.has_leases:
+    if leases.has_leases():
         lasting_requests = _request_lasting_rates(steady_inputs, rows)
         temporary_kbps = _sum_promised_by_trunk(network, rows, full_requests)
         temporary_kbps -= _sum_promised_by_trunk(network, rows, lasting_requests)
         required_kbps = _sum_lease_requirements(network, epoch, rows, divide_rows(lasting_requests))
         # Without a term, a rise is billed only for the hold time, so no stream ends for lack of room for its replay.
         temporary_kbps = np.minimum(temporary_kbps, _compute_replay_room_kbps(network, required_kbps)).clip(0)
-        max_kbps = leases.limit_reservations(required_kbps + temporary_kbps * (network.tariffs.terms_s == 0))
+        required_kbps = required_kbps + temporary_kbps * (network.tariffs.terms_s == 0)
+        # Unreleased reservations and their successors can sum to more than the capacity, which is never reserved.
+        max_kbps = leases.limit_reservations(np.minimum(required_kbps, network.trunks["capacity_kbps"]))
         leased_kbps[trunks] = np.minimum(leased_kbps[trunks], max_kbps)
         optional_kbps[trunks] = np.where(network.tariffs.has_sizes, leased_kbps[trunks], capacities_kbps[trunks])
         if inputs.headrooms is not steady_inputs.headrooms:
@@ -407,6 +409,6 @@ def issue_reservations(
         return write_rates(inputs, rows, requests, epoch, positions, table, components_kbps)
 
     is_waiting = any(map_blocks(write_block, all_rows, _MIN_LINKS_PER_THREAD))
-    if network.tariffs.has_leases:
+    if leases.has_leases():
         leases.record_reservations(network.sum_by_trunk(network.state.ledger["reserved_kbps"][: network.link_count]))
     return table, components_kbps, is_waiting
