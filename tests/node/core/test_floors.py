@@ -92,3 +92,27 @@ def test_backlog_that_precedes_the_first_viewer_gives_no_floor_for_its_whole_siz
         overlay.add_viewer(2, channel)
     network.run_for(2.0)
     assert max(get_floors_kbps(overlay).values(), default=0) < 10 * LIMIT_KBPS  # All 4 s require 38 times.
+
+
+@pytest.mark.parametrize(
+    ("batch_count", "has_floor"),
+    [(1, False), pytest.param(8, True, marks=pytest.mark.xfail(reason="XF4", strict=True, raises=AssertionError))],
+)
+def test_only_recurring_batches_give_a_floor(monkeypatch, batch_count, has_floor):
+    """Only the first batch shows a burst, as on a link that has the rate for a catch-up before each later one."""
+    channel = msgspec.structs.replace(CHANNEL, bitrate_kbps=3000, fps=25)
+    overlay = Overlay(3, [channel], max_delay_s=0.002)
+    overlay.set_plan(ROUTES[:1], 12_000)
+    network, origin = overlay.network, overlay.get_process(0)
+    network.run_for(0.5)
+    origin.core.set_publisher_state(0, True)
+    overlay.add_viewer(2, 0)
+    start_s = network.now_s
+    monkeypatch.setattr(floors, "_has_burst", lambda _link: network.now_s < start_s + 4.5)
+    for index in range(18 * 25):
+        time_s = 2 * (index // 50 + 1) if 1 <= index // 50 <= batch_count else index / 25
+        network.schedule(
+            start_s + time_s + index * 1e-6, origin, partial(overlay.send_frame, origin, 0, index % 50 == 0)
+        )
+    network.run_for(17.0)
+    assert bool(get_floors_kbps(overlay)) == has_floor
