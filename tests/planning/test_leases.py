@@ -393,7 +393,7 @@ def test_growth_keeps_its_join_headroom_on_a_full_lease():
 def lose_relay(capacity_mbps):
     """Return the successive leases. The relay's reservation is not released while its successor requests that rate."""
     tariff = {"lease_sizes_mbps": (1000,), "min_term_s": 1000, "committed_mbps": 50, "capacity_mbps": capacity_mbps}
-    driver = EngineDriver(create_leased_topology(**tariff), MANY_PAIRS + [(0, 2), (0, 3)], SETTINGS)
+    driver = EngineDriver(create_leased_topology(**tariff), [*MANY_PAIRS, (0, 2), (0, 3)], SETTINGS)
     driver.settle()
     links = driver.plan.links[driver.plan.links["source"] == 0]
     driver.engine.set_lost({int(links["target"][links["reserved_kbps"].argmax()])}, set())
