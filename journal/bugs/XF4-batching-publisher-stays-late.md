@@ -1,4 +1,4 @@
-# XF4: a publisher that writes in batches stays late (open)
+# XF4: a publisher that writes in batches stays late (partly fixed)
 
 **Finder.** An independent tester (a model), as a regression of [OF1](OF1-stall-raises-lease.md).
 
@@ -9,7 +9,7 @@ Without a lease, it went from 0.13 s to between 0.31 and 0.39 s on a trunk of 8 
 A link that gets the rate for each catch-up in advance shows no burst. In a trace, the measurements stopped 4 s after the first one.
 On virtual time, with 4 Mbit/s, bursts still triggered them, and the stream was on time after 10 to 17 s.
 
-**Tried.** The sender keeps measuring for 5 s after it has seen a catch-up start. This is a further condition at the end of `FloorMonitor._measure_links`. One run each, with real processes and sizes of 10, 30 and 1,000 Mbit/s:
+**Fix.** The sender keeps measuring for 5 s after it has seen a catch-up start. This is a further condition at the end of `FloorMonitor._measure_links`. One run each, with real processes and sizes of 10, 30 and 1,000 Mbit/s:
 
 | batch interval | p99 before | p99 with the change | lease with the change |
 | ---: | ---: | ---: | ---: |
@@ -17,6 +17,6 @@ On virtual time, with 4 Mbit/s, bursts still triggered them, and the stream was 
 | 2 s | 595 ms | 127 ms | 1,000 Mbit/s |
 | 3 s | 905 ms | 438 ms | 30 Mbit/s |
 
-It is not adopted yet. Nodes do not know the tariffs, so it also gives such publishers a floor of up to ten times their rate on trunks without a lease, and that has not been measured. The long trunks were not analysed.
+**Cost.** Nodes do not know the tariffs, so it also gives such publishers a floor of up to ten times their rate on trunks without a lease, whose bill was not measured. On an idle trunk of 20 ms without a lease, p99 is now 149 ms for 2 s and 483 ms for 3 s. The trunk of 45 ms was not run again.
 
-**Test.** `test_only_recurring_batches_give_a_floor` in `tests/node/core/test_floors.py`, whose second case is expected to fail. It passes with that change.
+**Test.** `test_only_recurring_batches_give_a_floor` in `tests/node/core/test_floors.py`.

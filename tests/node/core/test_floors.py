@@ -94,10 +94,7 @@ def test_backlog_that_precedes_the_first_viewer_gives_no_floor_for_its_whole_siz
     assert max(get_floors_kbps(overlay).values(), default=0) < 10 * LIMIT_KBPS  # All 4 s require 38 times.
 
 
-@pytest.mark.parametrize(
-    ("batch_count", "has_floor"),
-    [(1, False), pytest.param(8, True, marks=pytest.mark.xfail(reason="XF4", strict=True, raises=AssertionError))],
-)
+@pytest.mark.parametrize(("batch_count", "has_floor"), [(1, False), (8, True)])
 def test_only_recurring_batches_give_a_floor(monkeypatch, batch_count, has_floor):
     """Only the first batch shows a burst, as on a link that has the rate for a catch-up before each later one."""
     channel = msgspec.structs.replace(CHANNEL, bitrate_kbps=3000, fps=25)

@@ -30,6 +30,7 @@ MIN_INTERVAL_PER_CHANNEL_S = 0.005
 _MAX_CLOCK_OFFSET_US = 500_000
 # Catch-ups recur if they have followed each other for this long, at shorter intervals.
 _RECURRENCE_S = 2 * WINDOW_S
+_NO_CATCH_UP = (0, -math.inf, -math.inf)
 
 
 class FloorMonitor:
@@ -66,7 +67,7 @@ class FloorMonitor:
         catch-up count only if catch-ups recur, as they do for a publisher that sends in batches.
         """
         min_sequence = channel.children.first_grant_sequence + 1
-        old_start, first_time_s, last_time_s = self._catch_ups.get(channel.index, (0, -math.inf, -math.inf))
+        old_start, first_time_s, last_time_s = self._catch_ups.get(channel.index, _NO_CATCH_UP)
         if paced.start != old_start:
             first_time_s, last_time_s = first_time_s if now_s < last_time_s + _RECURRENCE_S else now_s, now_s
             self._catch_ups[channel.index] = paced.start, first_time_s, last_time_s
@@ -129,7 +130,8 @@ class FloorMonitor:
         if any(rate_kbps > self._floors_kbps.get(link, 0) for link, rate_kbps in floors_kbps.items()):
             node.report_callback()
         self._floors_kbps = floors_kbps
-        if floors_kbps:
+        # A link with the rate for a catch-up shows no burst, so only further measurements detect a recurrence.
+        if floors_kbps or any(now_s < self._catch_ups.get(index, _NO_CATCH_UP)[2] + _RECURRENCE_S for index in rows):
             self._measurement_time_s = min(self._measurement_time_s, now_s + WINDOW_S - MEASUREMENT_DELAY_S)
 
 
