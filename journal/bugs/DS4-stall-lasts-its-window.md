@@ -6,7 +6,7 @@ Found by an independent tester (a model).
 
 **Cause.** An origin reported only the channels that had stalled in the last 10 s.
 
-**Fix.** It also reports those that stall now. They give the explanation and the entry's end, and the others keep the problem listed. Stalls less than 10 s apart still share an entry.
+**Fix.** It also reports those that stall now. They give the explanation and the entry's end, and the others keep the problem listed. Stalls less than 10 s apart shared an entry until [XD4](XD4-timeline-merges-stalls-and-ends-drain.md).
 
 **Cost.** One field in the report.
 

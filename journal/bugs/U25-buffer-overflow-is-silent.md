@@ -12,4 +12,6 @@ Like any damage before the origin, the loss gives no gap marker.
 
 **Cost.** One system call for each 32 datagrams of a burst. Another sender's datagrams in the same second as such a burst count as an overflow.
 
+[XD1](XD1-second-sender-counts-as-overflow.md) has since replaced the measurement.
+
 **Test.** `tests/node/ingest/listeners/test_udp.py`

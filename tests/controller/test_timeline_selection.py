@@ -2,6 +2,7 @@
 
 import base64
 import dataclasses
+import itertools
 from array import array
 from types import SimpleNamespace
 
@@ -13,10 +14,11 @@ from msgspec.structs import replace
 from relaytree.controller.admin import health
 from relaytree.controller.admin.audiences import group_audiences
 from relaytree.controller.admin.credentials import Rotation, rotate_credential
+from relaytree.controller.admin.drains import extend_drains, parse_target
 from relaytree.controller.admin.explanation import explain_pair
 from relaytree.controller.admin.problems import ProblemTable
 from relaytree.controller.admin.timeline import store
-from relaytree.controller.admin.timeline.changes import list_epoch_changes
+from relaytree.controller.admin.timeline.changes import list_drains, list_epoch_changes
 from relaytree.controller.admin.timeline.entry import Scope, TimelineEntry, create_node_scope, create_scope
 from relaytree.controller.admin.timeline.store import SavedTimeline, Timeline
 from relaytree.controller.admin.topology_changes import prune_directives
@@ -108,6 +110,35 @@ def test_removal_ends_a_drain_and_is_no_return_to_service(kind):
     saved = SavedTimeline(recent_entries=list_changes((90, drain), (60, removal), (30, {})))
     rows = [(row[0], *row[2:]) for row in list_rows(saved)]
     assert rows == [("drain", 90, 60), ("apply", 60, 60), ("apply", 30, 30)]
+
+
+@pytest.mark.parametrize("added_sites", [min, max])
+def test_added_direction_of_a_drained_trunk_is_no_return_to_service(added_sites):
+    sites = next(each.sites for each in TOPOLOGY.trunks if each.sites[::-1] in {item.sites for item in TOPOLOGY.trunks})
+    sites = added_sites(sites, sites[::-1])
+    topology = replace(TOPOLOGY, trunks=tuple(each for each in TOPOLOGY.trunks if each.sites != sites))
+    directives = Directives(drained_trunks=frozenset({sites[::-1]}))
+    entries = list_changes(
+        (120, {"topology": topology}),
+        (90, {"topology": topology, "directives": directives}),
+        (60, {"directives": extend_drains(directives, TOPOLOGY)}),
+        (30, {}),
+    )
+    rows = [(row[0], *row[2:]) for row in list_rows(SavedTimeline(recent_entries=entries)) if row[0] != "apply"]
+    drains = [("drain", 90, 60), ("drain", 60, 30)] if sites < sites[::-1] else [("drain", 90, 30)]
+    assert rows == [*drains, ("undrain", 30, 30)]
+
+
+def test_compaction_keeps_the_drains_that_are_in_force():
+    targets = [parse_target(TOPOLOGY, text) for text in ("node:houston-001", "site:houston")]
+    for sequence in itertools.product(targets, repeat=5):
+        directives, changes = Directives(), []
+        for index, target in enumerate(sequence):
+            directives = (target.remove_from if target.is_drained(directives) else target.add_to)(directives)
+            changes.append((90 - index, {"directives": directives}))
+        block = store._create_block(store.merge_repeated_entries(list_changes(*changes)), 1)
+        open_targets = {name for _, name, _, end_age_s in list_rows(SavedTimeline((block,))) if end_age_s is None}
+        assert open_targets == list_drains(dataclasses.replace(PLAN, directives=directives)).keys()
 
 
 def test_timeline_of_the_release_opens_whole():
@@ -271,6 +302,20 @@ def test_stall_has_its_own_duration_and_stays_listed_for_its_window(monkeypatch)
     line = leader.find_line("stalled_publishers")
     assert ((line.end_time - line.start_time).seconds, listed_count) == (3, 12)
     assert [second for second, reason in enumerate(reasons) if reason] == [3, 4, 5]
+
+
+def test_stalls_within_one_window_have_separate_entries(monkeypatch):
+    leader, failures = Leader(monkeypatch), recent_failures.RecentFailures()
+    publisher, listed_seconds = SimpleNamespace(frame_intervals=SimpleNamespace(interval_s=0)), []
+    for second in range(40):
+        if second not in (3, 4, 5, 12, 13, 15):
+            publisher.frame_time_s = leader.clock.monotonic()
+        failures.record_stalls({(0, "main"): publisher})
+        failures.complete_report(report := create_origin_report())
+        listed_seconds += [second] * ("stalled_publishers" in leader.take_sample(AUDIENCE, origin_report=report))
+    rows = list_rows(leader.problems.timeline.saved, leader.problems.list_entries())
+    periods = [(999 - row[2], 999 - row[3]) for row in rows if row[0] == "stalled_publishers"]
+    assert (periods, listed_seconds) == ([(3, 6), (12, 14), (15, 16)], list(range(3, 25)))
 
 
 @pytest.mark.parametrize("watched_duration_s", [1, 400])

@@ -124,3 +124,24 @@ def test_packets_before_the_first_keyframe_are_discarded_only_if_they_are_video(
     chunks = [unlisted_packet, audio, test_mpegts.PICTURE, TABLES, unlisted_packet, TABLES + IDR_PICTURE]
     output = b"".join(segment.payload for segment in segment_chunks(chunks, is_timer_due))
     assert output == b"".join(chunks).replace(test_mpegts.PICTURE, b"")
+
+
+@pytest.mark.parametrize("sizes", [[188], [1316], [1 << 20]], ids=str)
+@pytest.mark.parametrize("division_share", [0, 0.5, 1])
+@pytest.mark.parametrize("codec", UNITS)
+def test_pcr_packet_without_a_payload_starts_no_picture(codec, division_share, sizes):
+    """At a constant bitrate, mpegtsmux sets payload_unit_start_indicator in such packets."""
+    pcr_packet = (b"\x47" + (0x4000 | VIDEO_PID).to_bytes(2) + b"\x20\xb7\x10" + bytes(6)).ljust(188, b"\xff")
+    for seed in range(5):
+        generator = random.Random(seed)
+        pictures = [
+            b"".join(
+                packet
+                + set_counter(pcr_packet, packet[3]) * (read_pid(packet) == VIDEO_PID and generator.random() < 0.3)
+                for packet in split_packets(picture)
+            )
+            for picture in create_pictures(generator, codec, division_share)
+        ]
+        segments = segment_chunks(divide_data(b"".join(pictures), generator, sizes), is_timer_due=False)
+        expected = [(picture, index % GOP_SIZE == 0) for index, picture in enumerate(pictures)]
+        assert [(segment.payload, segment.is_keyframe) for segment in segments] == expected

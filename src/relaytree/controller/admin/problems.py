@@ -145,8 +145,12 @@ class ProblemTable:
     def update_rows(self, findings: Iterable[Finding], now_s: float, unix_time_s: float) -> None:
         """`findings` are all that hold at the monotonic time `now_s`."""
         rows = {key: row for key, row in self._rows.items() if now_s < row.expiry_time_s}
+        repeated_keys = set[_Key]()
         for finding in findings:
             key, row = (finding.kind.value, finding.name), self._rows.get((finding.kind, finding.name))
+            if row is not None and row.finding.is_over and not finding.is_over:  # A new occurrence has its own entry.
+                repeated_keys.add(key)
+                row = None
             if row is None or row.finding != finding:
                 end_time_s = ((row and row.entry.end_time_s) or int(unix_time_s)) if finding.is_over else None
                 entry = TimelineEntry(
@@ -164,7 +168,8 @@ class ProblemTable:
             else:
                 entry = row.entry
             rows[key] = _ActiveRow(finding, entry, now_s + finding.kind.retention_s)
-        self._rows, self._ended_rows = rows, {key: self._rows[key] for key in self._rows.keys() - rows.keys()}
+        ended_keys = (self._rows.keys() - rows.keys()) | repeated_keys
+        self._rows, self._ended_rows = rows, {key: self._rows[key] for key in ended_keys}
 
     def end_absent_rows(self, is_detection_complete: bool, unix_time_s: float) -> None:
         """On the leader: end the rows whose findings have ceased, and finally the saved ones that never had one."""

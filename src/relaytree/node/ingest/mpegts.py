@@ -22,6 +22,7 @@ from relaytree.node.ingest.mpegts_packets import (
     TICKS_PER_S,
     PacketReader,
     add_to_counter,
+    is_unit_start,
     list_payload_pids,
     read_pid,
     split_packets,
@@ -198,7 +199,7 @@ class TransportStreamSegmenter:
                 if (output := table.convert_packet(packet)) is not packet:
                     self._append_packets(packets[start:offset] + output)
                     start = offset + PACKET_SIZE
-            elif (stream := programs.streams.get(pid)) and not packet[1] & 0x40:  # payload_unit_start_indicator
+            elif (stream := programs.streams.get(pid)) and not is_unit_start(packet):
                 stream.detector.handle_continuation(packet)
             elif stream and stream in programs.media_streams and not stream.detector.skip_pes_packet():
                 programs.record_unit_start(stream, packet, now_s)

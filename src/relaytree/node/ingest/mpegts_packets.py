@@ -103,7 +103,8 @@ def read_pid(data: bytes, offset: int = 1) -> int:
 
 
 def is_unit_start(packet: bytes) -> bool:
-    return bool(packet[1] & 0x40)
+    """Multiplexers also set payload_unit_start_indicator in packets without a payload, which start nothing."""
+    return bool(packet[1] & 0x40 and packet[3] & 0x10)
 
 
 def has_random_access_indicator(packet: bytes) -> bool:

@@ -38,6 +38,12 @@ def _read_decoding_time(packets: bytes, start: int) -> int:
 
 
 @compile_function
+def _is_unit_start(packets: bytes, start: int) -> bool:
+    """As `mpegts_packets.is_unit_start`."""
+    return bool(packets[start + 1] & 0x40 and packets[start + 3] & 0x10)
+
+
+@compile_function
 def _find_next_event(packets: bytes, offset: int, is_table_pid: bytes) -> tuple[int, int, int, int]:
     """Find the next packet with a table, a unit start, a PCR or a random access indicator.
 
@@ -45,7 +51,7 @@ def _find_next_event(packets: bytes, offset: int, is_table_pid: bytes) -> tuple[
     Without such a packet, the offset is `len(packets)`. `is_table_pid` has `PID_COUNT` entries.
     """
     for start in range(offset, len(packets) - PACKET_SIZE + 1, PACKET_SIZE):
-        pid, is_unit_start = (packets[start + 1] & 0x1F) << 8 | packets[start + 2], packets[start + 1] & 0x40
+        pid, is_unit_start = (packets[start + 1] & 0x1F) << 8 | packets[start + 2], _is_unit_start(packets, start)
         field_flags = packets[start + 5] if packets[start + 3] & 0x20 and packets[start + 4] else 0
         if is_unit_start or field_flags & 0x50 or is_table_pid[pid]:
             clock_reference = read_integer(packets, start + 6, 5) >> 7 if field_flags & 0x10 else NO_TIME
@@ -120,7 +126,7 @@ def scan_steady_chunk(
         elif pid == video_pid:
             if chunk[offset + 3] & 0x20 and chunk[offset + 4] and chunk[offset + 5] & 0x40:  # random_access_indicator
                 return failure
-            if chunk[offset + 1] & 0x40:
+            if _is_unit_start(chunk, offset):
                 if (
                     picture_time != NO_TIME
                     or decoding_time == NO_TIME

@@ -11,7 +11,7 @@ from relaytree.node.ingest.listeners.datagram_order import DatagramOrder
 from relaytree.node.ingest.listeners.datagram_reader import DatagramReader, SocketInput
 from relaytree.node.ingest.listeners.picture_buffer import PictureBuffer
 from relaytree.node.ingest.mpegts import NULL_PACKET
-from relaytree.node.ingest.mpegts_packets import read_pid, split_packets
+from relaytree.node.ingest.mpegts_packets import create_packet, read_pid, split_packets
 from tests.support.headends import set_counter, split_datagrams
 
 VIDEO_PID, AUDIO_PID, PMT_PID = 0x147, 0x101, 0x1000
@@ -164,6 +164,18 @@ def test_late_datagram_with_the_counters_of_a_later_one_is_repaired():
     assert read_datagrams([datagrams[index] for index in (0, 2, 3, 4, 1, 5)])[0] == b"".join(datagrams)
 
 
+@pytest.mark.xfail(reason="IG16", strict=True, raises=AssertionError)
+def test_late_first_datagram_of_a_pes_packet_of_16_packets_is_repaired():
+    """Like ffmpeg's audio. The second gap appears only with the next PES packet, after the reorder timeout."""
+    data = b"\0\0\1\xc0" + (16 * 184 - 6).to_bytes(2) + random.Random(0).randbytes(16 * 184 - 6)
+    packets = [create_packet(AUDIO_PID, index, data[index * 184 :][:184], not index) for index in range(16)]
+    first, second, third = split_datagrams(b"".join(packets))
+    arrivals = [first, second, third, 0.3, second, third, first, 0.3, first, second, third]
+    suffixes = iter([b"a"] * 3 + [b"b"] * 3 + [b"c"] * 3)  # No datagram is a copy.
+    arrivals = [item[:-1] + next(suffixes) if isinstance(item, bytes) else item for item in arrivals]
+    assert read_datagrams(arrivals)[0] == b"".join(arrivals[index] for index in (0, 1, 2, 6, 4, 5, 8, 9, 10))
+
+
 def create_picture_datagrams(generator):
     """Like ffmpeg with pkt_size=1316, end a datagram with each picture."""
     packets = [packet for _ in range(12) for packet in create_packets(generator, filler_share=0) if packet[3] & 0x10]
@@ -198,9 +210,9 @@ def has_other_valid_order(previous_datagrams, datagrams, next_datagrams):
     return search_orders([], datagrams)
 
 
-@pytest.mark.parametrize("seed", range(3))
-def test_datagram_that_is_2_to_4_positions_late_is_repaired_unless_two_orders_are_valid(seed):
-    """No receiver can repair the others: the same arrivals are the other valid stream with displaced datagrams."""
+@pytest.mark.parametrize(("seed", "max_unrepaired_count"), [(0, 9), (1, 11), (2, 8)])
+def test_datagram_that_is_2_to_4_positions_late_is_repaired_unless_two_orders_are_valid(seed, max_unrepaired_count):
+    """Many repaired cases have a second order too, so `max_unrepaired_count` limits what that excuses."""
     datagrams, repaired_count = create_picture_datagrams(random.Random(seed)), 0
     indexes = range(40, len(datagrams) - 40, 20)
     for index, distance in zip(indexes, itertools.cycle([2, 3, 4])):
@@ -217,4 +229,25 @@ def test_datagram_that_is_2_to_4_positions_late_is_repaired_unless_two_orders_ar
         else:
             assert has_other_valid_order(sent[:30], sent[30:42], sent[42:]), index
             assert output == b"".join(arrivals) and counts.get("lost_datagrams"), index
-    assert repaired_count > 0.9 * len(indexes) > 100
+    assert repaired_count >= len(indexes) - max_unrepaired_count > 0.9 * len(indexes) > 100
+
+
+def has_other_late_datagram(sent, arrivals):
+    """Return whether `arrivals` are also another valid stream, with one late datagram among the 12 from index 30."""
+    for target_index, late_index in itertools.combinations(range(30, 42), 2):
+        ordered = list(arrivals)
+        ordered.insert(target_index, ordered.pop(late_index))
+        if is_continuous(ordered) and group_by_pid(b"".join(ordered)) != group_by_pid(b"".join(sent)):
+            return True
+    return False
+
+
+@pytest.mark.xfail(reason="IG16", strict=True, raises=AssertionError)
+def test_late_datagram_is_repaired_unless_another_late_datagram_explains_the_arrivals():
+    for seed in range(3):
+        datagrams = create_picture_datagrams(random.Random(seed))
+        for index, distance in zip(range(40, len(datagrams) - 40, 20), itertools.cycle([2, 3, 4])):
+            sent = datagrams[index - 30 : index + 20]
+            arrivals = [*sent[:30], *sent[31 : 31 + distance], sent[30], *sent[31 + distance :]]
+            is_repaired = group_by_pid(read_datagrams(arrivals)[0]) == group_by_pid(b"".join(sent))
+            assert is_repaired or has_other_late_datagram(sent, arrivals), (seed, index)

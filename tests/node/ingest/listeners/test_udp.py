@@ -247,3 +247,20 @@ async def test_keyframe_that_overflows_the_default_buffer_is_an_error(origin, ad
         health = await origin.wait_for_health(lambda health: health.counts.keys() - {"stalls", "continuity_errors"})
     assert health.counts["overflow_datagrams"] > 100 and "rejected_datagrams" not in health.counts
     assert "overflow_datagrams" in health.recent_errors
+
+
+async def test_second_sender_is_no_overflow_while_the_buffer_has_free_space(origin, address, monkeypatch):
+    monkeypatch.setattr(udp_sockets, "RECEIVE_BUFFER_BYTES", 212_992)
+    origin.set_input_url(f"udp://{address}")
+    stream = b"".join(create_pictures(8, packet_count=7 * 20))
+    datagrams = split_datagrams(stream)
+    with open_sender(address) as sender, open_sender(address) as second_sender:
+        await send_datagrams(sender, datagrams[:-120])
+        await wait_until(origin.get_output)
+        for datagram in datagrams[-120:]:  # Each takes 2,304 of the buffer's 425,984 bytes.
+            sender.send(datagram)
+        for datagram in datagrams[:5]:
+            second_sender.send(datagram)
+        await origin.wait_for_output(stream)
+        health = await origin.wait_for_health(lambda health: health.counts.keys() - {"stalls"})
+    assert "overflow_datagrams" not in health.counts and not health.recent_errors

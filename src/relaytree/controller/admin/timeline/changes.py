@@ -113,6 +113,12 @@ def list_drain_targets(topology: Topology) -> set[str]:
     }
 
 
+def reverse_trunk_target(target: str) -> str | None:
+    """Return the key of `list_drains` for the opposite direction, or None if `target` is no trunk."""
+    kind, _, name = target.partition(":")
+    return "trunk:" + "/".join(reversed(name.split("/"))) if kind == "trunk" else None
+
+
 def _create_entry(change: Change, time_s: float) -> TimelineEntry:
     kind, name, scope, detail = change
     return TimelineEntry(kind.value, name, int(time_s), int(time_s), scope, detail)
@@ -144,7 +150,8 @@ def _find_drains(previous: Plan, plan: Plan) -> Iterator[Change]:
     for target in sorted(targets := new.keys() - old.keys()):
         is_traced = len(targets) <= MAX_TRACED_RESOURCE_COUNT
         yield ChangeKind.DRAIN, target, add_downstream_sites(previous, new[target]) if is_traced else Scope(), ""
-    if ended_targets := old.keys() - new.keys():
+    # A drained trunk's key can change when `apply` adds its opposite direction.
+    if ended_targets := {target for target in old.keys() - new.keys() if reverse_trunk_target(target) not in new}:
         ended_targets &= list_drain_targets(compute_target_topology(plan))  # The entry of a removal ends a drain.
     for target in sorted(ended_targets):
         if not (old[target].nodes and old[target].nodes <= plan.directives.drained_nodes):  # Its site's drain has it.

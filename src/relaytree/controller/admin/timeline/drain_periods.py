@@ -5,7 +5,7 @@ from itertools import chain
 
 from msgspec.structs import replace
 
-from relaytree.controller.admin.timeline.changes import list_drain_targets
+from relaytree.controller.admin.timeline.changes import list_drain_targets, reverse_trunk_target
 from relaytree.controller.admin.timeline.entry import ChangeKind, TimelineEntry
 from relaytree.controller.admin.timeline.store import Block, SavedTimeline, decode_entries
 from relaytree.model.topology import Topology
@@ -30,6 +30,8 @@ def list_drain_periods(saved: SavedTimeline, topology: Topology) -> list[Timelin
         targets = [_REMOVAL_PREFIXES.get(entry.detail, "") + entry.name]
         if entry.kind == _DRAIN and entry.name.startswith("site:"):  # It continues the drains of its nodes.
             targets += [target for target in open_drains if site_targets.get(target) == entry.name]
+        elif entry.kind == _DRAIN and (reverse_target := reverse_trunk_target(entry.name)):  # It has both directions.
+            targets.append(reverse_target)
         periods += [
             replace(open_drains.pop(each), end_time_s=entry.end_time_s) for each in targets if each in open_drains
         ]

@@ -28,6 +28,7 @@ _BATCH_COUNT = 32
 # For one socket in one poll, so that a flood leaves time for the others.
 _MAX_BATCH_COUNT, _MAX_REJECTED_COUNT = 32, 128
 _SLOT_SIZE = 65_536 + 1344  # Any datagram fits. A power of two would put all slots in the same cache sets.
+_MIN_FREE_BYTES = 65_536  # For the largest datagram, or for those that arrive between the measurement and the read.
 _NAME_SIZE = 32  # At least that of a `sockaddr_in6`.
 _RTP_HEADER_SIZE = 12
 # The 64-bit words of `struct mmsghdr`.
@@ -97,14 +98,14 @@ def _receive_datagram(state: Any, order: Any, buffer: Any, datagram: Any, name: 
 
 
 @compile_function
-def _is_buffer_filled(descriptor: int) -> bool:
-    """Return whether half of the socket's buffer is in use. A full one is, also after the read of one batch."""
+def _measure_buffer(descriptor: int) -> tuple[bool, bool]:
+    """Return whether the socket's buffer is empty, and whether it may lack the space for a datagram."""
     words = np.full(3, 8, np.uint32)  # SK_MEMINFO_RMEM_ALLOC, SK_MEMINFO_RCVBUF, and the size of those two.
     native.getsockopt(descriptor, _SOL_SOCKET, SO_MEMINFO, words.ctypes.data, words[2:].ctypes.data)
-    return bool(words[0] >= words[1] // 2)
+    return bool(words[0] == 0), bool(words[0] and words[0] + _MIN_FREE_BYTES > words[1])
 
 
-is_buffer_filled = compile_kernel("boolean(int64)")(_is_buffer_filled)
+measure_buffer = compile_kernel("UniTuple(boolean, 2)(int64)")(_measure_buffer)
 
 
 @compile_kernel("int64(int64[::1], int64[:, ::1], int64[:, ::1], uint8[:, ::1], float64, int64[:, ::1])")
@@ -116,15 +117,17 @@ def _read_sockets(addresses: Any, headers: Any, names: Any, slots: Any, now_s: f
         max_rejected_count = state.rejected_count + _MAX_REJECTED_COUNT
         state.previous_drained_time_s = state.drained_time_s
         for _ in range(_MAX_BATCH_COUNT):
-            count = native.recvmmsg(state.descriptor, headers.ctypes.data, _BATCH_COUNT, _READ_FLAGS, 0)
+            is_empty, is_full = _measure_buffer(state.descriptor)  # Before the read, which frees space.
+            state.was_buffer_full |= is_full
+            count = (
+                0 if is_empty else native.recvmmsg(state.descriptor, headers.ctypes.data, _BATCH_COUNT, _READ_FLAGS, 0)
+            )
             for slot in range(count):
                 datagram = slots[slot, : headers[slot, _LENGTH]]
                 state.rejected_count += not _receive_datagram(state, order, buffer, datagram, names[slot], now_s)
                 headers[slot, _NAME_LENGTH], names[slot, 2] = _NAME_SIZE, 0  # An IPv4 address is shorter.
             if count < _BATCH_COUNT:
                 state.drained_time_s = now_s
-            elif not state.was_buffer_full:
-                state.was_buffer_full = _is_buffer_filled(state.descriptor)
             if count < _BATCH_COUNT or buffer.size >= MAX_POLL_BYTES or state.rejected_count > max_rejected_count:
                 break
         datagram_order.skip_expired_gaps(order, buffer, now_s)

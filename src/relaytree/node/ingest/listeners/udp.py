@@ -12,7 +12,7 @@ from relaytree.model.addresses import join_address
 from relaytree.model.input_urls import InputUrl
 from relaytree.node.ingest.channel_input import PUBLISHER_IDLE_TIMEOUT_S
 from relaytree.node.ingest.listeners.datagram_order import DatagramOrder
-from relaytree.node.ingest.listeners.datagram_reader import UNLOCKED, SocketInput, is_buffer_filled
+from relaytree.node.ingest.listeners.datagram_reader import UNLOCKED, SocketInput, measure_buffer
 from relaytree.node.ingest.listeners.picture_buffer import PictureBuffer
 from relaytree.node.ingest.listeners.sessions import Session
 from relaytree.node.ingest.listeners.udp_sockets import (
@@ -95,7 +95,7 @@ class UdpListener:
         """The kernel has one count for the filter and for a full buffer, so the buffer's use tells them apart."""
         previous_count, self._drop_count = self._drop_count, read_drop_count(self._socket)
         has_drops = self._session is not None and self._drop_count > previous_count
-        if has_drops and (self.state.was_buffer_full or is_buffer_filled(self._socket.fileno())):
+        if has_drops and (self.state.was_buffer_full or measure_buffer(self._socket.fileno())[1]):
             if not self._overflow_count:
                 size_bytes = self._socket.getsockopt(socket.SOL_SOCKET, socket.SO_RCVBUF) // 2
                 error = f"the buffer has {size_bytes} of {RECEIVE_BUFFER_BYTES} bytes; net.core.rmem_max limits it"
