@@ -62,12 +62,15 @@ class _Timeline:
     video_position_s: float = -math.inf  # Of the latest segment that a rendition with video has begun.
 
     def estimate_boundary_s(self, segment_index: int, target_duration_s: float) -> float:
-        """Return the position at which `segment_index` has begun, or will if the latest duration repeats."""
+        """Return the position at which `segment_index` has begun, or probably will.
+
+        A short duration is not extrapolated: audio that is late can cut at once, but cannot undo an early cut.
+        """
         boundaries, newest = self.boundaries, self.boundaries[-1]
         if segment_index <= newest.segment_index:
             return next(boundary.position_s for boundary in boundaries if boundary.segment_index >= segment_index)
         duration_s = newest.position_s - boundaries[-2].position_s if len(boundaries) > 1 else target_duration_s
-        return newest.position_s + (segment_index - newest.segment_index) * duration_s
+        return newest.position_s + (segment_index - newest.segment_index) * max(duration_s, target_duration_s)
 
     def add_video(self, position_s: float, is_keyframe: bool, target_duration_s: float) -> None:
         """The first rendition with video joins at `position_s`. Its boundaries replace later ones of the audio."""

@@ -61,6 +61,46 @@ def test_audio_only_rendition_follows_the_segments_of_the_video(clips, audio_lag
     assert all(abs(stamp.time_us - audio_times_us[stamp.segment_index]) < 400_000 for stamp in video_stamps[-3:-1])
 
 
+@pytest.mark.parametrize("audio_lag_s", [-0.1, 0.1])
+@pytest.mark.parametrize("video_delay_s", [0.3, 0.6, 1.0, 2.3])
+def test_audio_only_rendition_stays_aligned_with_video_that_joins_later(clips, video_delay_s, audio_lag_s):
+    origin = Origin()
+    video_start_s = [frame.decoding_time_s for frame in clips[0] if frame.is_keyframe][2]
+    events = [
+        (frame.decoding_time_s + channel * audio_lag_s, channel, index)
+        for channel, start_s in enumerate((video_start_s, video_start_s - video_delay_s))
+        for index, frame in enumerate(clips[channel])
+        if frame.decoding_time_s is not None and frame.decoding_time_s >= start_s
+    ]
+    for time_s, channel, index in sorted(events):
+        frame = clips[channel][index]
+        origin.publish(Picture(frame.decoding_time_s, frame.is_keyframe), time_s, channel, payload=frame.payload)
+    video_stamps, audio_stamps = map(list_segment_stamps, origin.frames)
+    audio_times_us = {stamp.segment_index: stamp.time_us for stamp in audio_stamps}
+    offsets_us = [stamp.time_us - audio_times_us[stamp.segment_index] for stamp in video_stamps[1:-1]]
+    assert max(map(abs, offsets_us)) < 400_000, offsets_us
+
+
+@pytest.mark.xfail(reason="XG2", strict=True, raises=AssertionError)
+def test_ffmpeg_starts_audio_only_rendition_at_the_same_segment_as_video_with_split_gops(tmp_path, clips):
+    options = f"{VIDEO_OPTIONS} -g 250 -c:a aac"
+    video_frames = sources.split_clip(sources.encode_clip(tmp_path / "clip.ts", 40, options, "64x64"))
+    events = [
+        (frame.decoding_time_s, channel, frame)
+        for channel, frames in enumerate((video_frames, clips[1]))
+        for frame in frames
+        if frame.decoding_time_s is not None and frame.decoding_time_s < 35
+    ]
+    origin = Origin(keyframe_interval_s=10)
+    for time_s, channel, frame in sorted(events, key=lambda event: event[:2]):
+        origin.publish(Picture(time_s, frame.is_keyframe), time_s, channel, payload=frame.payload)
+    video, audio = (
+        parse_playlist(read_resource(create_warm_packager(frames), "segments.m3u8").decode()).segments
+        for frames in origin.frames
+    )
+    assert video[-3].uri == audio[-3].uri
+
+
 @pytest.mark.parametrize(
     ("old_names", "new_names"),
     [((None, None), ("sport", "sport")), (("sport", None), ("sport", "sport")), (("sport", "sport"), ("sport", None))],

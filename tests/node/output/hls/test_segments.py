@@ -254,8 +254,13 @@ def test_end_of_a_publication_lists_the_same_last_pictures_as_a_later_discontinu
                 assert read_resource(recently_ended, name, position) == read_resource(unaware, name, position)
             assert read_resource(ended, "media.m3u8") == read_resource(unaware, "media.m3u8")
             # A short last segment that has been listed with its media cannot become a gap.
-            expected = read_resource(unaware, "segments.m3u8", RUNNING_POSITION).replace(b"#EXT-X-GAP\n", b"", 1)
-            assert read_resource(ended, "segments.m3u8", RUNNING_POSITION) == expected
+            for position in NO_POSITION, RUNNING_POSITION:
+                expected = read_resource(unaware, "segments.m3u8", position).replace(b"#EXT-X-GAP\n", b"", 1)
+                actual = read_resource(ended, "segments.m3u8", position)
+                if is_same_publisher and position == NO_POSITION:  # That gap can move a new session's start.
+                    assert actual.startswith(expected)
+                else:
+                    assert actual == expected
     for name in last_name, *list_media_names(read_playlist(ended)):
         assert read_resource(ended, name) == read_resource(unaware, name)
     assert ended.is_startable
