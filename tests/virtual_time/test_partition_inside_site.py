@@ -15,7 +15,14 @@ async def cut_local_links(run):
     await run.cluster.set_network_faults(NetworkFaults(cut_trunks=(("a", "a"),)))
 
 
-@pytest.mark.parametrize(("edge_count", "delay_ms"), [(10, 40), (24, 12)])
+@pytest.mark.parametrize(
+    ("edge_count", "delay_ms"),
+    [
+        (10, 40),
+        (24, 12),
+        pytest.param(4, 120, marks=pytest.mark.xfail(reason="XH1", strict=True, raises=AssertionError)),
+    ],
+)
 def test_cut_of_all_local_links_ends_no_stream(tmp_path, edge_count, delay_ms):
     """XA2."""
     trunks = [("cloud", "a", delay_ms, 0.55), ("cloud", "b", delay_ms, 0.55), ("a", "b", delay_ms, 0.1)]
