@@ -14,4 +14,4 @@ and hide real congestion of the edge's network. A fix has to measure them.
 
 **XG2:** The audio's packager would have to know which of the video's segments begin with a keyframe.
 
-**Tests:** XG2 has an expected failure in `tests/node/output/hls/test_renditions.py`. The others have none.
+**Tests:** XG2 has an expected failure in `tests/node/output/hls/test_renditions.py`, and XG3 in `tests/virtual_time/test_hls.py`. XG1 and XG5 have none.

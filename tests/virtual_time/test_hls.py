@@ -464,6 +464,13 @@ def test_ffmpeg_has_all_listed_segments_of_a_cold_edge_within_2_s(tmp_path, inte
     assert max(durations_s) < 2, durations_s
 
 
+@pytest.mark.xfail(reason="U4", strict=True, raises=AssertionError)
+def test_cold_edge_starts_a_session_within_2_s_in_the_middle_of_a_gop_of_10_s(tmp_path):
+    clip_path = sources.encode_clip(tmp_path / "clip.ts", 50, f"{sources.VIDEO_OPTIONS} -g 250")
+    durations_s = simulate(tmp_path, 5, time_first_answers, clip_path, 35, keyframe_interval_s=10)
+    assert max(durations_s) < 2, durations_s
+
+
 async def stop_one_encoder(session, clip_path):
     channels = "sport-high", "sport-low"
     encoders = [session.publish(clip_path, channel) for channel in channels]
