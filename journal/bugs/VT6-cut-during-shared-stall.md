@@ -10,6 +10,8 @@ A starting publisher of the assigned origin counts as sending, so nothing revert
 
 **Gain.** The tester's script and the stored scenario end no stream. A backup whose encoder has just connected now also replaces a failed origin at once, and one that never resumed is no longer chosen.
 
+Two regressions of this fix are [XE1 and XE2](XE1-overlapping-stalls-count-as-shared.md), which restored the planner's memory.
+
 **Cost.** One field in an origin's report, and one more report when a standby publisher starts.
 
 **Limit.** The origins report a stall, or its end, about 0.1 s apart. If the verdict on a cut falls between them and some viewers are still served, the others get `end` before a planned switchover.

@@ -212,20 +212,27 @@ def report_publisher_states(driver, origin_fields, backup_fields):
 
 @pytest.mark.parametrize("is_origin_lost", [True, False], ids=["lost origin", "cut"])
 @pytest.mark.parametrize(
-    ("state_rows", "expected_origin"),
+    ("state_rows", "origin_after_loss", "origin_after_cut"),
     [
-        ([(STALLED, STALLED)], BACKUP),
-        ([(STALLED, STALLED), (PUBLISHED, STARTING)], BACKUP),
-        ([(PUBLISHED, ()), (PUBLISHED, STARTING)], BACKUP),
-        ([(STALLED, STALLED), (PUBLISHED, STALLED)], ORIGIN),
-        ([(PUBLISHED, STALLED)], ORIGIN),
+        pytest.param([(STALLED, STALLED)], BACKUP, BACKUP, id="during a shared stall"),
+        pytest.param([(PUBLISHED, STALLED), (STALLED, STALLED)], BACKUP, BACKUP, id="backup stalls 0.5 s earlier"),
+        pytest.param([(PUBLISHED, STALLED)] * 4 + [(STALLED, STALLED)], BACKUP, ORIGIN, id="backup stalls 2 s earlier"),
+        pytest.param([(STALLED, STALLED), (PUBLISHED, STALLED)], BACKUP, ORIGIN, id="just after a shared stall"),
+        pytest.param([(STALLED, STALLED), (PUBLISHED, STARTING)], BACKUP, BACKUP, id="backup has just resumed"),
+        pytest.param(
+            [(STALLED, STALLED), *[(PUBLISHED, STALLED)] * 3, (STALLED, STALLED)], BACKUP, ORIGIN, id="second stall"
+        ),
+        pytest.param([(PUBLISHED, ()), (PUBLISHED, STARTING)], BACKUP, BACKUP, id="new backup"),
+        pytest.param([(PUBLISHED, STALLED)], ORIGIN, ORIGIN, id="backup's own stall"),
+        pytest.param(
+            [(STALLED, STALLED), (PUBLISHED, PUBLISHED), (PUBLISHED, STALLED)], ORIGIN, ORIGIN, id="later own stall"
+        ),
     ],
-    ids=["during a shared stall", "just after one", "new backup", "backup that has not resumed", "backup's own stall"],
 )
 def test_fault_selects_an_unready_backup_only_if_it_sends_or_shares_a_stall(
-    is_origin_lost, state_rows, expected_origin
+    is_origin_lost, state_rows, origin_after_loss, origin_after_cut
 ):
-    """VT6."""
+    """VT6, XE1 and XE2. After a cut, the change interrupts the other viewers, so it requires more evidence."""
     driver = OriginDriver(create_network())
     for states in state_rows:
         report_publisher_states(driver, *states)
@@ -235,7 +242,7 @@ def test_fault_selects_an_unready_backup_only_if_it_sends_or_shares_a_stall(
     else:
         driver.cut_trunks((ORIGIN, WEST))
     driver.run_for(0.5)
-    assert driver.get_origins() == [expected_origin] * 4
+    assert driver.get_origins() == [origin_after_loss if is_origin_lost else origin_after_cut] * 4
 
 
 def test_silent_origin_stays_active_while_its_backup_is_cut_off():

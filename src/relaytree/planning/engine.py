@@ -428,6 +428,8 @@ class PlanningEngine:
             self._follower.finish_following()
             self._follower = None
         planner.slow_links.start_timers(now_s)
+        if self._has_origin_report:
+            self._failover.update_stall_times(now_s)
         if self._has_origin_report and self._failover.is_update_due(self._get_origin_inputs()):
             self._invalidate_availability()
         elif self._has_origin_report and self._update_off_air_channels():

@@ -1,6 +1,5 @@
 """Selects each channel's active origin from the origins' reports, and from the viewers that each of them can serve."""
 
-from collections import Counter
 from collections.abc import Iterable, Mapping, Set
 from functools import cache, partial
 from typing import NamedTuple
@@ -21,6 +20,7 @@ from relaytree.model.reports import NodeReport
 from relaytree.model.topology import Topology
 from relaytree.planning.availability.slow_links import MIN_RETENTION_S
 from relaytree.planning.origins.programs import ProgramOrigins
+from relaytree.planning.origins.shared_stalls import SharedStalls
 from relaytree.planning.origins.switchovers import SwitchoverPlanner, list_running_switchovers
 from relaytree.planning.origins.tree_moves import (
     MoveCondition,
@@ -71,10 +71,9 @@ def _is_report_current(report: NodeReport, plan: Plan) -> bool:
 def _classify_publishers(
     reports: Mapping[int, NodeReport],
 ) -> tuple[dict[int, frozenset[int]], dict[int, frozenset[int]], dict[int, frozenset[int]]]:
-    """Return each origin's published, stalled and fallback channels.
+    """Return each origin's published, stalled and starting channels. The starting ones are among the stalled ones.
 
-    Audio is stalled while the other origin has pictures. A stalled channel is a *fallback* for streams that a fault has
-    interrupted if its publisher has just started, or if the other origin's has stalled too, as with a common source.
+    Audio is stalled while the other origin has pictures.
     """
     video_channels = {
         index for report in reports.values() for index, has_video in report.has_video.items() if has_video
@@ -87,12 +86,7 @@ def _classify_publishers(
             report.published_channels
         )
         starting_channels[node] = frozenset(report.starting_channels) - audio_channels
-    stall_counts = Counter(index for node, row in stalled_channels.items() for index in row - starting_channels[node])
-    fallback_channels = {
-        node: starting_channels[node].union(index for index in row if stall_counts[index] > 1)
-        for node, row in stalled_channels.items()
-    }
-    return published_channels, stalled_channels, fallback_channels
+    return published_channels, stalled_channels, starting_channels
 
 
 def _is_loss_final(inputs: OriginInputs, channel: int, origin: int) -> bool:
@@ -157,7 +151,8 @@ class OriginFailover:
         self._reports: dict[int, NodeReport] = {}  # By origin.
         self._published_channels: dict[int, frozenset[int]] = {}
         self._stalled_channels: dict[int, frozenset[int]] = {}
-        self._fallback_channels: dict[int, frozenset[int]] = {}
+        self._starting_channels: dict[int, frozenset[int]] = {}
+        self._shared_stalls = SharedStalls()
         self._limited_channels: set[int] = set()  # See `OriginState.is_limited`.
         self._tried_counts: dict[int, int] = {}  # By channel: its unserved pairs when the successor was last tried.
         self._is_retry_due = True
@@ -281,16 +276,22 @@ class OriginFailover:
         """Record an origin's report, and return whether it can change an assignment."""
         old_report = self._reports.get(report.node)
         was_current = old_report is not None and _is_report_current(old_report, plan)
-        old_channels = self._published_channels, self._stalled_channels, self._fallback_channels
+        old_channels = self._published_channels, self._stalled_channels, self._starting_channels
         self._reports[report.node] = report
         channels = _classify_publishers(self._reports)
-        self._published_channels, self._stalled_channels, self._fallback_channels = channels
+        self._published_channels, self._stalled_channels, self._starting_channels = channels
+        self._shared_stalls.record_overlaps(self._stalled_channels)
         if report.is_epoch_lost and self._is_publishing(plan, report.node):  # A lost epoch may have undrained it.
             self.closed_origins -= {report.node}
         is_stop_changed = report.is_draining != (old_report is not None and old_report.is_draining)
         is_switching = bool(self._switchovers.idle_trunks) or self.has_running_switchover()
         is_switching |= bool(self._deferred_failovers)
         return not was_current or channels != old_channels or is_stop_changed or is_switching or report.is_epoch_lost
+
+    def update_stall_times(self, now_s: float) -> None:
+        """Record `now_s` as the start of the stalls that `record_report` has added."""
+        silent_channels = {node: row - self._starting_channels[node] for node, row in self._stalled_channels.items()}
+        self._shared_stalls.update_start_times(silent_channels, now_s)
 
     def _is_publishing(self, plan: Plan, origin: int) -> bool:
         return bool(self.find_published_channels(plan, [origin]))
@@ -426,7 +427,7 @@ class OriginFailover:
         if report is not None and _is_report_current(report, inputs.plan):
             has_publisher = index in self._published_channels[node]
             if node == current.node and index in report.starting_channels:  # It has not adopted its assignment yet.
-                has_publisher = index in self._fallback_channels[node]
+                has_publisher = index in self._starting_channels[node]
             if not has_publisher and current.node in inputs.lost_nodes and report.has_video.get(index) is False:
                 has_publisher = index in report.published_channels  # The pictures are lost with the active origin.
             may_resume = has_publisher or index in self._stalled_channels[node]
@@ -439,8 +440,13 @@ class OriginFailover:
         is_interrupted = current.node in inputs.lost_nodes or fields.get("is_failing")
         if node != current.node and node in self._unresponsive_origins and not is_interrupted:
             has_publisher = None
-        if node != current.node and is_interrupted and may_resume and index in self._fallback_channels[node]:
-            has_publisher = True
+        if node != current.node and is_interrupted and may_resume and not has_publisher:
+            # A change to a dead encoder would interrupt the viewers that a running origin still serves.
+            if current.node in inputs.lost_nodes:
+                is_stall_shared = index in self._shared_stalls.overlapping_channels
+            else:
+                is_stall_shared = self._shared_stalls.is_simultaneous(index, current.node, node)
+            has_publisher = is_stall_shared or index in self._starting_channels[node]
         if node in self.closed_origins:
             has_publisher = may_resume = False
         is_limited = index in self._limited_channels or index in self._find_separated_renditions(inputs)
@@ -507,8 +513,8 @@ class OriginFailover:
             if not (node in inputs.lost_nodes or node in inputs.drained_nodes or topology.nodes[node].is_removed)
             and _is_report_current(report, inputs.plan)
         }
-        published_channels = frozenset[int]().union(
-            *self._published_channels.values(), *self._fallback_channels.values()
+        published_channels = self._shared_stalls.overlapping_channels.union(
+            *self._published_channels.values(), *self._starting_channels.values()
         )
         limited_channels = self._limited_channels.union(self._find_separated_renditions(inputs))
         for index, channel in enumerate(topology.channels):
