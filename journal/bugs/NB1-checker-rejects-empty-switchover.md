@@ -10,4 +10,6 @@ and A continued at *F* + 1 with its next keyframe. Viewers got consecutive numbe
 **Fix.** An origin logs `channel_stopped` with its final sequence number. The checker accepts the change only if the other origin stopped at exactly *F*, and the connection
 continues at a later keyframe. Accepting every jump to a keyframe would have hidden an origin that drops the rest of a GOP.
 
-**Test.** `test_origin_continues_at_a_later_keyframe_if_the_other_origin_numbered_no_frame` in `tests/testbed/checker/test_operations.py`, with four cases that must be rejected.
+That rule still accepted a skip of any number of GOPs, and a stop at any time. The stop must now lie between the two frames, and no skipped keyframe may follow the first skipped frame by over 2 s. Seed 8132 passes.
+
+**Test.** `test_origin_continues_at_a_later_keyframe_if_the_other_origin_numbered_no_frame` in `tests/testbed/checker/test_operations.py`, with seven cases that must be rejected.

@@ -194,22 +194,26 @@ def test_unreceived_frames_shift_the_numbers_only_if_the_other_origin_was_active
 
 
 @pytest.mark.parametrize(
-    ("stopped_origin", "final_frame_number", "first_frame_number", "is_rejected"),
+    ("stopped_origin", "stop_time_s", "final_frame_number", "first_frame_number", "is_rejected"),
     [
-        ("backup", 179, 200, False),
-        ("origin", 179, 200, True),
-        ("backup", 100, 200, True),
-        ("backup", 179, 201, True),
-        ("backup", 179, 150, True),
+        pytest.param("backup", 6.6, 179, 200, False, id="valid"),
+        pytest.param("backup", 6.6, 179, 250, False, id="keyframe during the changes"),
+        pytest.param("origin", 6.6, 179, 200, True, id="other origin never active"),
+        pytest.param("backup", 6.6, 100, 200, True, id="other switchover"),
+        pytest.param("backup", 6.6, 179, 201, True, id="inside a GOP"),
+        pytest.param("backup", 6.6, 179, 150, True, id="repeated GOP"),
+        pytest.param("backup", 6.6, 179, 300, True, id="keyframe after the changes"),
+        pytest.param("backup", 3, 179, 200, True, id="stop before the final frame"),
+        pytest.param("backup", 8, 179, 200, True, id="stop after the next frame"),
     ],
-    ids=["valid", "other origin never active", "other switchover", "inside a GOP", "repeated GOP"],
 )
 def test_origin_continues_at_a_later_keyframe_if_the_other_origin_numbered_no_frame(
-    history, stopped_origin, final_frame_number, first_frame_number, is_rejected
+    history, stopped_origin, stop_time_s, final_frame_number, first_frame_number, is_rejected
 ):
     nodes, channel = (*TOPOLOGY.nodes, Node("backup", 0, "origin", 100)), TOPOLOGY.channels[0]
     history.topology = replace(TOPOLOGY, nodes=nodes, channels=(replace(channel, backup_origin=len(nodes) - 1),))
-    history.log("channel_stopped", 6, stopped_origin, channel="news", final_sequence=(1 << 26) + final_frame_number)
+    final_sequence = (1 << 26) + final_frame_number
+    history.log("channel_stopped", stop_time_s, stopped_origin, channel="news", final_sequence=final_sequence)
     for viewing in (history.east, history.west):
         later_frames = [copy.copy(frame) for frame in viewing.frames if frame.frame_number >= first_frame_number]
         viewing.frames = [frame for frame in viewing.frames if frame.frame_number < 180] + later_frames

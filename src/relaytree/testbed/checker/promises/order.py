@@ -11,6 +11,8 @@ from msgspec.structs import replace
 from relaytree.testbed.checker.observations import Observations
 from relaytree.testbed.checker.promises.gaps import INCARNATION_SHIFT
 from relaytree.testbed.checker.streams import Stream
+from relaytree.testbed.checker.timelines.faults import RECOVERY_LIMIT_S
+from relaytree.testbed.checker.timelines.publications import Publication
 from relaytree.testbed.checker.violations import Kind, Violation
 
 
@@ -108,19 +110,19 @@ class NumberingCheck:
         """With a backup, an origin numbers one connection anew each time that it becomes the active one.
 
         That skips to a new incarnation, or after two switchovers only the numbers of the other origin's frames.
-        If that origin stopped without numbering one, the connection must continue at a later keyframe.
+        If that origin stopped without numbering one, the connection must continue at its next keyframe.
         """
         observations = self._observations
         if len(origins := observations.faults.list_origins(channel)) == 1:
             return False
         publication, topology = observations.publications[channel], observations.topology
         other_origin = origins[not publication.connections[later.connection].is_backup]
-        if later.first_sequence == earlier.last_sequence + 1:
+        if later.first_sequence == earlier.last_sequence + 1 and _is_next_keyframe(publication, earlier, later):
             expected_stop = topology.nodes[other_origin].name, topology.channels[channel].name, earlier.last_sequence
-            is_later_keyframe = later.offset < earlier.offset and publication.flags[later.first_frame_number] != 0
-            stops = observations.history.select_events("channel_stopped")
-            if is_later_keyframe and expected_stop in (
-                (each.process, each.channel, each.final_sequence) for each in stops
+            if any(
+                (each.process, each.channel, each.final_sequence) == expected_stop
+                and earlier.last_send_time_s < each.time_s < later.violation.time_s
+                for each in observations.history.select_events("channel_stopped")
             ):
                 return True
         was_other_active = later.first_sequence > earlier.last_sequence + 1 and any(
@@ -130,6 +132,22 @@ class NumberingCheck:
         )
         incarnations = earlier.last_sequence >> INCARNATION_SHIFT, later.first_sequence >> INCARNATION_SHIFT
         return was_other_active or incarnations[0] < incarnations[1]
+
+
+def _is_next_keyframe(publication: Publication, earlier: _Numbering, later: _Numbering) -> bool:
+    """Return whether `later` starts at a keyframe, and skips none that follows the pause of two switchovers.
+
+    That pause starts with the first skipped frame, and lasts for up to `RECOVERY_LIMIT_S`.
+    """
+    number = later.first_frame_number
+    is_same_feed = publication.is_backup[:number] == publication.is_backup[number]
+    skipped_numbers = np.flatnonzero(
+        is_same_feed & (publication.feed_indexes[:number] > earlier.last_sequence - earlier.offset)
+    )
+    if not len(skipped_numbers) or not publication.flags[number]:
+        return False
+    times_s = publication.send_times_s[skipped_numbers]
+    return not publication.flags[skipped_numbers[times_s > times_s[0] + RECOVERY_LIMIT_S]].any()
 
 
 def _find_numbering_problem(earlier: _Numbering, later: _Numbering, is_activation: bool) -> str | None:
