@@ -279,6 +279,22 @@ def test_stopping_origin_waits_for_a_keyframe_that_is_over_20_s_away(tmp_path):
     assert_seamless(simulate_change(tmp_path, terminate_origin_early_in_a_gop, keyframe_indexes=keyframe_indexes))
 
 
+async def terminate_origin_during_a_shared_stall(broadcast):
+    broadcast.silent_origins = set(ORIGINS)
+    await asyncio.sleep(0.9)
+    await broadcast.terminate_origin()
+    await asyncio.sleep(0.4)
+    broadcast.silent_origins = set()
+    await wait_until(lambda: not broadcast.cluster.is_process_running("main"), 8)
+
+
+def test_stopping_origin_waits_for_the_end_of_a_short_shared_stall(tmp_path):
+    """XE4. `LOAD_CHANNEL` is at the other origin, because its switchover would delay the exit."""
+    channels = replace(LOAD_CHANNEL, origin=1, backup_origin=None), CHANNEL
+    topology = replace(create_topology(), channels=channels)
+    assert_seamless(simulate_change(tmp_path, terminate_origin_during_a_shared_stall, topology), max_pause_s=1.5)
+
+
 async def terminate_origin_beside_a_narrow_trunk(is_drained_first, broadcast):
     if is_drained_first:
         await broadcast.drain_origin()

@@ -230,12 +230,15 @@ class Origin:
     def has_standby_publisher(self, index: int) -> bool:
         return any(index in times_s for times_s in self._standby_times_s.values())
 
+    def find_connected_channels(self) -> set[int]:
+        """Return the channels that have a publisher, including a stalled one."""
+        return {index for index, stream in self._streams.items() if stream.channel.stream.has_publisher}
+
     def complete_report(self, report: NodeReport) -> None:
         plan = self._node.plan
         waiting_channels = {index for index, stream in self._paced_streams.items() if stream.pacer.frames}
         report.published_channels = sorted(self.flowing_channels | waiting_channels)
-        connected_channels = {index for index, stream in self._streams.items() if stream.channel.stream.has_publisher}
-        report.stalled_channels = tuple(sorted(connected_channels.difference(report.published_channels)))
+        report.stalled_channels = tuple(sorted(self.find_connected_channels().difference(report.published_channels)))
         report.starting_channels = tuple(sorted(self._starting_channels.intersection(report.stalled_channels)))
         for index, measured in self._descriptors.items():
             if not plan.can_publish(index):

@@ -117,9 +117,8 @@ class OriginSwitchovers:
             is_publisher_expected = is_watched and has_backup and now_s < signal_time_s + STANDBY_PUBLISHER_TIMEOUT_S
             return is_publisher_expected or self._origin.has_standby_publisher(index)
 
-        unfinished_channels = {
-            index for index in self._origin.flowing_channels if plan.can_publish(index) and may_have_successor(index)
-        }
+        indexes = self._origin.flowing_channels | self._origin.find_connected_channels()
+        unfinished_channels = {index for index in indexes if plan.can_publish(index) and may_have_successor(index)}
         unfinished_channels.update(index for index in self._running if index in plan.former_trees or has_just_stopped)
         return len(unfinished_channels.union(channel.index for channel in self._list_ended_channels()))
 
