@@ -17,6 +17,6 @@ A publisher at the other origin suppressed the poll, in favour of a failover. It
 
 **Cost.** After a disconnection, a replay of over 0.3 s starts 0.3 s later.
 
-**Limit.** The replay does not wait under ten frames a second, or if the wait would outlast the retained GOP. It is then the backlog of K23.
+**Limit.** The replay does not wait if frames are over 0.6 s apart ([XE3](XE3-batched-backup-replays-without-poll.md)), or if the wait would outlast the retained GOP. It is then the backlog of K23.
 
 **Tests.** `test_takeover_after_a_disconnection_*` in `tests/node/core/test_pacing.py`.

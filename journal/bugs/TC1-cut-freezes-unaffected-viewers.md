@@ -14,6 +14,8 @@ decodable, and records would have no marker.
 
 **Still open:** if the active publisher is lost, or a fault interrupts a running switchover, the wait for the keyframe is silent.
 
+Keyframes 4 s apart freeze too if a path cannot carry the replay (`test_takeover_behind_a_narrow_link_takes_*`). On wide paths, they paused for at most 1.3 s in 28 simulated takeovers.
+
 **Cost.** One report field. With a GOP over 4 s, the viewers behind a cut are refused until the next keyframe, also in some cases between
 1.5 and 3 s after one, which a retained GOP would have served.
 

@@ -1,5 +1,6 @@
 """Frames above the envelope wait at the origin. No numbered frame is lost, and no other channel is late."""
 
+import itertools
 import random
 
 import msgspec
@@ -207,6 +208,26 @@ def test_takeover_after_a_disconnection_delays_no_stream_behind_a_narrow_link(
     chain.assert_complete_delivery()
     assert chain.sinks[0].frame_count == sum(not close_time_s <= picture.time_s < 4 for picture in pictures)
     assert max(chain.get_max_delay_s(0), chain.get_max_delay_s(1)) < DELAY_BOUND_S and not chain.sinks[0].late_records
+
+
+def test_takeover_by_a_publisher_that_writes_in_batches_replays_nothing_behind_a_narrow_link():
+    """XE3."""
+    chain, pictures = RelayChain(1, [20.0, 20.0, 1.1, 20.0]), create_pictures(VIDEO, 8)
+    batches = [each._replace(time_s=(each.time_s + 1e-6) // 0.2 * 0.2 + 1e-4 * each.time_s) for each in pictures]
+    chain.schedule_input(0, {"main": [each for each in pictures if each.time_s < 2.9], "backup": batches}, 2.9)
+    chain.network.run_for(10)
+    chain.assert_complete_delivery()
+    assert chain.sinks[0].frame_count == sum(not 2.9 <= picture.time_s < 4 for picture in pictures)
+
+
+@pytest.mark.xfail(reason="TC1", strict=True, raises=AssertionError)
+def test_takeover_behind_a_narrow_link_takes_under_two_seconds_with_keyframes_4_s_apart():
+    channel = msgspec.structs.replace(VIDEO, keyframe_interval_s=4)
+    chain, pictures = RelayChain(1, [20.0, 20.0, 1.0, 20.0], channel), create_pictures(channel, 10)
+    chain.schedule_input(0, {"main": [each for each in pictures if each.time_s < 5], "backup": pictures}, 5)
+    chain.network.run_for(11)
+    times_s = [time_s for time_s, _ in chain.sinks[0].frame_times_s]
+    assert max(later_s - earlier_s for earlier_s, later_s in itertools.pairwise(times_s)) < 2
 
 
 def test_takeover_after_a_disconnection_replays_its_gop_on_wide_paths():

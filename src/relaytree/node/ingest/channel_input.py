@@ -357,7 +357,8 @@ class ChannelInput:
         previous, age_s = self._latest_publisher, now_s - publisher.keyframe_time_s
         if previous is None or self._was_origin_inactive or age_s <= MIN_STALL_DURATION_S:
             return False
-        if (interval_s := self._get_frame_interval_s(publisher)) > _MIN_PAUSE_S:  # The next frame would be too late.
+        # The wait begins and ends at a frame of `publisher`, so a longer interval would exceed the recovery bound.
+        if (interval_s := self._get_frame_interval_s(publisher)) > TAKEOVER_TIMEOUT_S:
             return False
         previous.source.stall_time_s = min(previous.source.stall_time_s, now_s)
         end_s = previous.source.stall_time_s + TAKEOVER_TIMEOUT_S - MIN_STALL_DURATION_S
