@@ -28,6 +28,14 @@ def list_publishers(plan: Plan, reports: Mapping[int, NodeReport]) -> Publishers
     }
 
 
+def assume_publisher(publishers: Publishers, plan: Plan, channel: int) -> Publishers:
+    """Return `publishers`, with one for `channel` at its active origin if it has none. That would hide any shortage."""
+    if any(channel in channels for channels in publishers.values()):
+        return publishers
+    origin = plan.get_active_origin(channel)
+    return {node: {*channels, channel} if node == origin else channels for node, channels in publishers.items()}
+
+
 def count_unreported_edges(plan: Plan, reports: Mapping[int, NodeReport]) -> int:
     """Return the number of edges whose viewers are unknown: those that have neither reported nor are lost."""
     edges = {index for index, node in enumerate(plan.topology.nodes) if node.role == "edge" and not node.is_removed}

@@ -31,6 +31,7 @@ from relaytree.controller.admin.export import create_scenario_archive, parse_day
 from relaytree.controller.admin.health import HealthMonitor
 from relaytree.controller.admin.input_table import list_inputs
 from relaytree.controller.admin.live_demand import (
+    assume_publisher,
     count_unreported_edges,
     get_live_demand,
     list_publishers,
@@ -176,7 +177,8 @@ class AdminApi:
         explanation = explain_pair(plan, channel, edge, viewer_count, plan.epoch, reports)
         # The route of a pair without viewers says nothing about the capacity that a viewer would find on it.
         if explanation.refusal is None and not (explanation.path and viewer_count):
-            added_demand, publishers = create_first_viewers(demand, channel, [edge]), list_publishers(plan, reports)
+            added_demand = create_first_viewers(demand, channel, [edge])
+            publishers = assume_publisher(list_publishers(plan, reports), plan, channel)
             async with self._estimate_lock:
                 estimated_plan = await estimate_plan(plan, demand, added_demand, self._settings, publishers)
             explanation = explain_pair(estimated_plan, channel, edge, viewer_count, plan.epoch, reports)
