@@ -7,5 +7,8 @@
 - **Not shown.** No run with real steal has been repeated.
 - **Second cause, found by that test.** A node that leaves a slow parent keeps receiving from it. If no other parent granted the channel within 1.3 s, the repair's range had expired,
   and the frames up to the new grant became a gap. They are now requested.
+- **Third cause.** A stream that stayed late after a fault ended with `capacity` and "a backlog before a full link" whenever no link had a measured delay. With all pairs, that
+  was the text of 92,141 of 171,119 ends, although no link was full. It now requires a catch-up; otherwise the reason is `delay`. This corrects the record, and saves no stream.
+  See `test_end_of_a_late_stream_names_a_full_link_only_behind_a_backlog`.
 - **Cost.** A process that lacks CPU time sheds a twentieth of its channels every 0.5 s, instead of the measured excess at once.
 - **Test.** `test_site_that_loses_half_of_its_cpu_time_ends_no_stream`.

@@ -377,6 +377,21 @@ def test_stream_that_stays_late_after_a_fault_is_ended(late_count: int, keepaliv
     assert sink.close_time_s - fault_time_s == pytest.approx(1.65, abs=0.05)
 
 
+@pytest.mark.parametrize(("is_catching_up", "expected_reason"), [(False, "delay"), (True, "capacity")])
+def test_end_of_a_late_stream_names_a_full_link_only_behind_a_backlog(is_catching_up, expected_reason) -> None:
+    edge = Edge()
+    edge.data_plane.is_catching_up = lambda channel: is_catching_up
+    sink = edge.add_viewer()
+    edge.create_frames(5)
+    sequence = edge.create_frames(30, is_delivered=False)[0]
+    while sink.refusal is None:
+        edge.create_frames(1, is_delivered=False)
+        edge.deliver_frames([sequence])
+        sequence += 1
+    assert (sink.refusal.reason, "full link" in sink.refusal.message) == (expected_reason, is_catching_up)
+    assert edge.data_plane.listener is edge.feed  # A retry continues the subscription.
+
+
 @pytest.mark.parametrize("clock_offset_s", [-5, 0, 5])
 def test_stream_survives_an_outage_whatever_the_offset_of_the_wall_clocks(clock_offset_s: float) -> None:
     edge = Edge()

@@ -137,7 +137,7 @@ class Admission:
             self.upstream_refusal = None
         plan, name = self._data_plane.plan, self._definition.name
         message = f"{plan.name} has received no live data of {name} from its origin for {timeout_s:g} s"
-        reason = "delay" if self._data_plane.check_measured_delay(self._channel) else "capacity"
+        reason = "capacity" if self._data_plane.is_catching_up(self._channel) else "delay"
         delay_refusal = self.describe_lateness(reason, self._progress.delay_s) if self._is_path_late(now_s) else None
         refusal = plan.refusals.get(self._channel) or self.upstream_refusal or delay_refusal
         return refusal or Refusal("unreachable", message)

@@ -546,7 +546,7 @@ class ChannelFeed:
 
     def _close_viewer(self, viewer: Viewer, refusal: Refusal) -> None:
         viewer.sink.close(refusal)
-        if refusal.reason in ("capacity", "unreachable"):
+        if refusal.reason in ("capacity", "delay", "unreachable"):
             self._grace_end_s = self._clock.get_time_s() + self._data_plane.get_retry_grace_s()
         self.remove_viewer(viewer)
 
