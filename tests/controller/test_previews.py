@@ -10,6 +10,7 @@ from msgspec.structs import replace
 from relaytree.controller.admin import drains
 from relaytree.controller.admin.estimates import Change, Preview, estimate_change
 from relaytree.controller.admin.routes import AdminApi
+from relaytree.controller.planner.frontend_peer import FrontendPeer
 from relaytree.controller.report_table import DemandRows
 from relaytree.model.directives import AudienceEvent, Directives
 from relaytree.model.reports import NodeReport
@@ -92,9 +93,9 @@ async def test_new_bitrate_applies_only_to_a_channel_without_a_publisher(bitrate
         assert preview.ended_viewer_count == expected
 
 
-def create_api(plan, reports):
+def create_api(plan, reports, frontends=()):
     """Return the calls of a leader that has saved `plan`, and has only these `reports`."""
-    replica = Mock(saved=Mock(plan=plan), get_reports=lambda: reports)
+    replica = Mock(saved=Mock(plan=plan), get_reports=lambda: reports, frontends=dict(enumerate(frontends)))
     replica.get_demand = AsyncMock(return_value=DemandRows(*np.empty((3, 0), np.int32)))
     return AdminApi(Mock(), PlannerSettings(), replica, Mock(), Mock(confirm_epoch=AsyncMock()), Mock())
 
@@ -109,3 +110,16 @@ async def test_estimate_fails_without_any_report_and_counts_the_missing_ones():
     api = create_api(driver.plan, {2: NodeReport(2, 1, driver.plan.epoch)})
     preview, _ = await api._estimate_change(*await api._get_plan_and_demand(), Change())
     assert preview.unreported_edge_count == 1
+
+
+async def test_estimate_proceeds_once_no_node_has_reached_a_running_frontend():
+    driver = EngineDriver(create_topology([3], [create_trunk(0, 1)]), [(0, 1)])
+    driver.engine.register_origin(0, 1)
+    driver.settle()
+    clock = Mock(get_time_s=lambda: 0.0)
+    api = create_api(driver.plan, {}, [FrontendPeer(Mock(), Mock(), Mock(), clock)])
+    with pytest.raises(HttpError, match="viewers of 3 edges are unknown"):
+        await api._get_plan_and_demand()
+    clock.get_time_s = lambda: 6.0
+    preview, _ = await api._estimate_change(*await api._get_plan_and_demand(), Change())
+    assert preview.unreported_edge_count == 3

@@ -110,9 +110,10 @@ class AdminApi:
         return self._replica.saved.plan
 
     async def _get_plan_and_demand(self) -> tuple[Plan, DemandRows]:
-        """A cluster that has run has an unknown demand, not an empty one, until its nodes report."""
-        plan = await self._get_confirmed_plan()
-        if plan.origin_starts and not self._replica.get_reports() and (count := count_unreported_edges(plan, {})):
+        """A cluster that has run has an unknown demand, not an empty one, until its nodes have had time to report."""
+        plan, replica = await self._get_confirmed_plan(), self._replica
+        is_known = replica.get_reports() or any(each.has_awaited_nodes() for each in replica.frontends.values())
+        if plan.origin_starts and not is_known and (count := count_unreported_edges(plan, {})):
             message = f"the viewers of {count} edges are unknown, because no node has reported to the leader yet"
             raise HttpError(503, "unavailable", f"{message}; check the frontends, and try again")
         return plan, await get_live_demand(self._replica, plan.topology)

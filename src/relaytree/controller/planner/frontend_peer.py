@@ -24,6 +24,8 @@ from relaytree.runtime.messages import MessageConnection
 
 CHUNK_SIZE_BYTES = 256 << 10
 
+_MAX_NODE_RECONNECTION_S = 5.0
+
 
 class FrontendPeer:
     """Entries are fetched when the connection can take them, so a slow frontend skips to a snapshot."""
@@ -44,7 +46,7 @@ class FrontendPeer:
         self._has_confirmation_requests = asyncio.Event()
         self._requires_epochs = False
         self._sent_credentials: SignedCredentials | None = None
-        self._last_message_time_s = clock.get_time_s()
+        self._last_message_time_s = self._connection_time_s = clock.get_time_s()
         self._next_heartbeat_time_s = 0.0
         self._may_send_entries, self._may_grant_start = asyncio.Event(), asyncio.Event()
 
@@ -61,6 +63,10 @@ class FrontendPeer:
     def is_silent(self, timeout_s: float) -> bool:
         is_overdue = self._clock.get_time_s() - self._last_message_time_s > timeout_s
         return is_overdue and not self.connection.has_recent_data(timeout_s)
+
+    def has_awaited_nodes(self) -> bool:
+        """Return whether a running node that reaches the frontend would have reported by now."""
+        return self._clock.get_time_s() > self._connection_time_s + _MAX_NODE_RECONNECTION_S
 
     def handle_tick(self, now_s: float, leader_name: str | None) -> None:
         if self.is_silent(PLANNER_SILENCE_TIMEOUT_S):
