@@ -92,3 +92,8 @@ def test_gap_marker_comes_within_two_seconds_of_the_throttle_of_an_origin(tmp_pa
 @pytest.mark.xfail(reason="C1", strict=True, raises=AssertionError)
 def test_resume_is_served_two_seconds_after_a_heal(tmp_path):
     assert_seeds_lack_kinds(tmp_path, [80296, 70020, 80292, 70007], {Kind.FEASIBLE_REFUSAL, Kind.SLOW_HEAL})
+
+
+@pytest.mark.xfail(reason="SE1", strict=True, raises=AssertionError)
+def test_new_seeds_keep_every_promise(tmp_path):
+    assert_seeds_lack_kinds(tmp_path, [9180, 9124, 9155, 9054, 9096, 9002, 9024, 9181], set(Kind))
