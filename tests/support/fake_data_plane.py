@@ -173,6 +173,9 @@ class FakeDataPlane:
     def find_retained_sequences(self, channel: int) -> range:
         return range(0)
 
+    def fetch_former_frames(self, channel: int, sequences: range) -> bool:
+        return False
+
     def get_announced_times_us(self, channel: int) -> dict[int, int]:
         return self._announced_times_us
 

@@ -19,6 +19,7 @@ from relaytree.consensus.service import ReplicaService
 from relaytree.model.records import RecordKind
 from relaytree.model.scenario import DEMAND_DTYPE, Scenario
 from relaytree.model.scenario_files import write_scenario
+from relaytree.model.sizing import REPLAY_DURATION_S
 from relaytree.model.topology import Channel, Node, Site, Topology, Trunk
 from relaytree.node.control.switchover_requests import SwitchoverRequests
 from relaytree.node.core.origin.origin_switchover import OriginSwitchovers
@@ -127,14 +128,20 @@ class Broadcast:
 
         await wait_until(fetch_links, 20)
 
-    async def wait_for_stop(self):
+    async def wait_for_stop(self, timeout_s=20):
         async def has_stopped():
             return not (await self.cluster.fetch_status("main"))["publishers"][CHANNEL.name]["is_active"]
 
-        await wait_until(has_stopped, 20)
+        await wait_until(has_stopped, timeout_s)
 
     async def wait_for_origin(self, origin):
         await wait_until(lambda: all(stream.frames[-1].origin == origin for stream in self.streams), 30)
+
+    async def wait_for_exit(self):
+        """Assert that the main origin exits when its last frame has expired."""
+        await wait_until(lambda: not self.cluster.is_process_running("main"), REPLAY_DURATION_S)
+        send_times_s = [frame.time_s - frame.delay_s for frame in self.streams[0].frames if frame.origin == "main"]
+        assert REPLAY_DURATION_S <= time.monotonic() - send_times_s[-1] < REPLAY_DURATION_S + 0.5
 
     async def pause_planners(self):
         for name in PLANNERS:
@@ -207,7 +214,7 @@ async def change_origin(operation, planners, broadcast):
         delay_epochs(3)
     await broadcast.wait_for_origin("backup")
     if operation is Broadcast.terminate_origin:
-        await wait_until(lambda: not broadcast.cluster.is_process_running("main"), 2)
+        await broadcast.wait_for_exit()
 
 
 @pytest.mark.parametrize("planners", ["working", "slow", "slow after the first epoch", "absent"])
@@ -270,7 +277,7 @@ async def terminate_origin_early_in_a_gop(broadcast):
     await asyncio.sleep(24)
     await broadcast.terminate_origin()
     await broadcast.wait_for_origin("backup")
-    await wait_until(lambda: not broadcast.cluster.is_process_running("main"), 2)
+    await broadcast.wait_for_exit()
 
 
 def test_stopping_origin_waits_for_a_keyframe_that_is_over_20_s_away(tmp_path):
@@ -285,7 +292,9 @@ async def terminate_origin_during_a_shared_stall(broadcast):
     await broadcast.terminate_origin()
     await asyncio.sleep(0.4)
     broadcast.silent_origins = set()
-    await wait_until(lambda: not broadcast.cluster.is_process_running("main"), 8)
+    await broadcast.wait_for_stop(8)
+    await broadcast.wait_for_origin("backup")
+    await broadcast.wait_for_exit()
 
 
 def test_stopping_origin_waits_for_the_end_of_a_short_shared_stall(tmp_path):

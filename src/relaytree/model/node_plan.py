@@ -162,6 +162,7 @@ class NodePlan:
         self._planned_assignments: dict[int, OriginAssignment] = {}
         self._assignments: dict[int, OriginAssignment] = {}  # They differ from those only during a switchover.
         self.former_trees: dict[int, FormerTree] = {}  # By channel.
+        self.former_parents: dict[int, tuple[int, int]] = {}  # By channel: those before its latest switchover.
         # By channel: a lost epoch in which it had another assignment. It is not published until it has a later one.
         self.assignment_conflicts: dict[int, int] = {}
         self.channel_epochs: dict[int, int] = {}  # By channel that was added while this process ran: its first epoch.
@@ -374,6 +375,7 @@ class NodePlan:
             if channel in former_trees and self.channel_epochs.get(channel) != update.epoch:
                 self.former_trees[channel] = former_trees[channel]
                 self._assignments[channel] = former_trees[channel].assignment
+                self.former_parents[channel] = self.get_parents(channel)
             elif not is_same or (assignment.switchover is None and channel not in self.former_trees):
                 self.former_trees.pop(channel, None)
                 self._assignments[channel] = assignment

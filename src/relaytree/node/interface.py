@@ -260,6 +260,12 @@ class DataPlane(Protocol):
         Frames that a failure interrupts are fetched without this call.
         """
 
+    def fetch_former_frames(self, channel: int, sequences: range) -> bool:
+        """Fetch the missing frames of `sequences` along the former origin's tree. Return whether some are awaited.
+
+        `handle_replay_limit` is called if no node there has them all. Repeated calls share one transfer.
+        """
+
     def request_history(self, channel: int, end_sequence: int, listener: HistoryListener) -> None:
         """Fetch the frames of the HLS segments before frame `end_sequence` of a watched channel, at low priority."""
 

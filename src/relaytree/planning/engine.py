@@ -467,7 +467,7 @@ class PlanningEngine:
             planner.descriptors.fit_guesses_to_leases(partial(self._estimate_lease_requirements, now_s), is_full)
         if has_moved or self._count_unserved_pairs() < ordered_count:  # The sizing of the headroom serves pairs too.
             self._is_headroom_stale |= planner.enforce_admission_order()
-        is_renewing &= not self._failover.has_running_switchover()  # Its former tree has only leases.
+        is_renewing &= not self._failover.has_former_trees(now_s)  # Those have only leases.
         if is_renewing:
             self._renewed_pair_count, self._is_renewal_due = planner.demand.pair_count, False
             self._surge_moved_count, self._renewal_s = 0, now_s

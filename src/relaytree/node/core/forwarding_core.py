@@ -20,7 +20,7 @@ from relaytree.node.core import reporting
 from relaytree.node.core.buffers.ranges import OPEN_END, FrameRange
 from relaytree.node.core.check_schedule import MAX_CHECK_INTERVAL_S
 from relaytree.node.core.connections.operations import LinkManager
-from relaytree.node.core.forwarding import histories, spare_rates, stale_frames
+from relaytree.node.core.forwarding import former_frames, histories, spare_rates, stale_frames
 from relaytree.node.core.links.cpu_pressure import CpuTimes
 from relaytree.node.core.links.shaper import Clock
 from relaytree.node.core.origin.origin import Origin
@@ -271,6 +271,11 @@ class ForwardingCore:
         frame_range = FrameRange(first_sequence, OPEN_END, purpose, now_s + ADMISSION_TIMEOUT_S)
         missing_frames.require_frames(state, frame_range, now_s)
         self._schedule_update(state)
+
+    def fetch_former_frames(self, channel: int, sequences: range) -> bool:
+        self.state.checks.request_check(self.state.clock())
+        self.state.environment.schedule_processing()
+        return former_frames.fetch_frames(self.state, self.state.channels[channel], sequences)
 
     def request_history(self, channel: int, end_sequence: int, listener: HistoryListener) -> None:
         histories.request_history(self.state, self.state.channels[channel], end_sequence, listener)
@@ -563,6 +568,8 @@ class ForwardingCore:
             self.switchovers.repeat_end_marks(now_s)
         if node.spare_polls:
             spare_rates.expire_polls(node, now_s)
+        if node.frame_searches:
+            deadline_s = min(deadline_s, former_frames.expire_searches(node, now_s))
         deadline_s = min(deadline_s, self._floors.check_links(self.links.outgoing.busy_links, now_s))
         for channel, time_s in node.channel_deadlines_s.items():
             if time_s <= now_s:

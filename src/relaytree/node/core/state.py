@@ -244,11 +244,13 @@ class OutgoingLink:
     speculative_channels: set[int] = field(default_factory=set)  # Those whose backlog has not reached the origin.
     speculative_limit_kbps: int = 0  # Requested for `speculative_channels`, which `rate_request` excludes.
     paced_queues: dict["Downstream", PacedQueue] = field(default_factory=dict)
+    frame_searches: dict["FrameSearch", None] = field(default_factory=dict)  # Those that the target has sent.
     parser: MessageParser = field(default_factory=MessageParser)
 
     def reset_connection(self) -> None:
         self.shaper.set_connection(None)
         self.deferred_prepares, self.deferred_frames, self.parser = {}, DeferredFrames(), MessageParser()
+        self.frame_searches = {}
         self.withdraw_rate_request()
 
     def is_lagging(self, now_s: float) -> bool:
@@ -398,6 +400,24 @@ class Downstream:
             return overdraft.messages
         deferral = self.link.deferred_frames.deferrals.get(self.channel.index)
         return self.link.shaper.queue if deferral is None else deferral.queue
+
+
+@dataclass(slots=True, eq=False)
+class FrameSearch:
+    """A node's part in one search for the frames of a former origin. See `former_frames`."""
+
+    search_id: int
+    channel: int
+    sequences: range
+    deadline_s: float
+    receiver: "Channel | OutgoingLink"  # The channel at the edge of the resume, and otherwise the link towards it.
+    pending_links: set[IncomingLink] = field(default_factory=set)  # Their sources have not answered.
+    source: IncomingLink | None = None  # Of the first offer.
+    awaited_bytes: int = 0  # Of that offer, as far as they are not queued for `receiver`.
+    frames: list[Buffer] = field(default_factory=list)  # Those that this node has offered from its own buffer.
+    is_fetched: bool = False  # The edge of the resume has selected this node's offer.
+    assembler: FragmentAssembler = field(default_factory=FragmentAssembler)
+    received_sequences: set[int] = field(default_factory=set)  # `source` sends a frame once for each search.
 
 
 @dataclass(slots=True)
@@ -641,6 +661,7 @@ class NodeState:
         self._priority_counts: Counter[int] = Counter()  # Of `channels`.
         self.plan.directory_callbacks.append(self._count_priorities)
         self.shed_repair_epochs: dict[int, int | None] = {}  # By channel: the epoch in which a repair was last shed.
+        self.frame_searches: dict[int, dict[int, FrameSearch]] = {}  # By channel and `search_id`.
         self.channel_table = ChannelTable()
         self.incoming_links: dict[int, IncomingLink] = {}  # By source.
         self.outgoing_links: dict[int, OutgoingLink] = {}  # By target.

@@ -157,6 +157,29 @@ class RequestHistory(Message, tag=30):
     first_index: Counter  # The child has the blocks before it.
 
 
+class FindFrames(Message, tag=40):
+    """Asks for a `FrameOffer`. It requires no subscription; see `forwarding.former_frames`."""
+
+    channel: ChannelIndex
+    search_id: Counter
+    sequences: SequenceRange
+    timeout_ms: ShortDuration  # For the offer and the frames.
+
+
+class FrameOffer(Message, tag=41):
+    channel: ChannelIndex
+    search_id: Counter
+    size_bytes: Counter = 0  # Of all of the frames, or 0 if the search has not found them.
+    clock_offsets_ms: dict[Counter, SignedTime] = {}  # As in `ClockNotice`.
+
+
+class FetchFrames(Message, tag=42):
+    """Accepts a `FrameOffer`."""
+
+    channel: ChannelIndex
+    search_id: Counter
+
+
 class Unsubscribe(Message, tag=4):
     channel: ChannelIndex
 
@@ -288,12 +311,22 @@ class CycleProbe(Message, tag=14):
 
 
 ChildMessage: TypeAlias = (
-    Prepare | Subscribe | UpdateDemand | RequestFrames | RequestHistory | Unsubscribe | Ping | LagReport | CycleProbe
+    Prepare
+    | Subscribe
+    | UpdateDemand
+    | RequestFrames
+    | RequestHistory
+    | Unsubscribe
+    | Ping
+    | LagReport
+    | CycleProbe
+    | FindFrames
+    | FetchFrames
 )
 # These apply only to a granted subscription, in order with its frames.
 StreamMessage: TypeAlias = Keepalive | PacingNotice | PathNotice | ReplayLimit | IngestTimeNotice | ClockNotice
 ChannelMessage: TypeAlias = Ready | Grant | AdmissionNotice | Refuse | StreamMessage
-ParentMessage: TypeAlias = ChannelMessage | Heartbeat | BatchingHeartbeat
+ParentMessage: TypeAlias = ChannelMessage | FrameOffer | Heartbeat | BatchingHeartbeat
 
 _encoder = msgspec.msgpack.Encoder()
 _child_decoder: msgspec.msgpack.Decoder[ChildMessage] = msgspec.msgpack.Decoder(ChildMessage)

@@ -200,6 +200,9 @@ class OriginFailover:
     def has_running_switchover(self) -> bool:
         return any(assignment.switchover for assignment in self.assignments.values())
 
+    def has_former_trees(self, now_s: float) -> bool:
+        return now_s < self._switchovers.former_tree_end_s or self.has_running_switchover()
+
     def list_stopping_origins(self) -> set[int]:
         return {node for node, report in self._reports.items() if report.is_draining}
 

@@ -1,7 +1,7 @@
 """Begins planned changes of origin, and tells the successors when their trees are ready.
 
 The epoch of a switchover moves the channel's routes. The former tree keeps its limits as leases, which are not renewed
-until the switchover has ended. See journal/origin-switchover.md.
+until the predecessor's frames have expired. See journal/origin-switchover.md.
 """
 
 import math
@@ -13,6 +13,7 @@ from msgspec.structs import replace
 from numpy.typing import NDArray
 
 from relaytree.model.origin_assignment import OriginAssignment, Switchover, create_assignment
+from relaytree.model.sizing import REPLAY_DURATION_S
 from relaytree.planning.origins.tree_moves import (
     MoveCondition,
     compute_tree_delay_ms,
@@ -76,6 +77,8 @@ class SwitchoverPlanner:
         self.idle_trunks: dict[int, set[tuple[int, int]]] = {}
         self._readiness_deadlines_s: dict[int, float] = {}  # By channel whose running switchover is not ready.
         self._update_time_s = -math.inf
+        # Until this time, resumes may fetch frames over a former tree. It is infinite while a switchover runs.
+        self.former_tree_end_s = -math.inf
 
     def has_unverified_trunks(self, index: int) -> bool:
         return self.verified_trunks is not None and not self.idle_trunks.get(index, set()) <= self.verified_trunks
@@ -143,7 +146,9 @@ class SwitchoverPlanner:
     def update_readiness(self, planner: Planner, assignments: Assignments) -> dict[int, OriginAssignment]:
         """Return the assignments whose `Switchover.is_ready` differs from the latest limits and probes."""
         network, now_s, changes, deadlines_s = planner.network, planner.editor.now_s, {}, {}
-        for index, switchover in list_running_switchovers(assignments).items():
+        switchovers = list_running_switchovers(assignments)
+        self.former_tree_end_s = math.inf if switchovers else min(self.former_tree_end_s, now_s + REPLAY_DURATION_S)
+        for index, switchover in switchovers.items():
             is_ready, lead_ms = not self.has_unverified_trunks(index), switchover.lead_ms
             if is_ready and not switchover.is_ready and not _is_tree_reserved(network, index):
                 is_ready, lead_ms = self.is_overdue(index, now_s), min(lead_ms + _RELEASE_DURATION_MS, _MAX_LEAD_MS)

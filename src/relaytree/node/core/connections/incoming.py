@@ -6,7 +6,7 @@ from collections.abc import Iterable
 
 from relaytree.model.refusal import Refusal
 from relaytree.node.core.buffers.steady_kernel import LINK_ADDRESS, READ_FIELD_COUNT, record_reads
-from relaytree.node.core.forwarding import clock_notices, frames, stale_frames
+from relaytree.node.core.forwarding import clock_notices, former_frames, frames, stale_frames
 from relaytree.node.core.links.shaper import TOKEN_WAIT_DURATION_S, Connection
 from relaytree.node.core.state import ROUND_TRIP_SAMPLE_COUNT, IncomingLink, NodeState, Phase
 from relaytree.node.core.subscriptions import moves, site_losses
@@ -17,6 +17,7 @@ from relaytree.node.core.wire import (
     FRAME_KIND,
     FRAME_ROUTING_HEADER,
     LIVE_FRAGMENT_KIND,
+    FrameOffer,
     Heartbeat,
     Keepalive,
     LinkProtocolError,
@@ -175,11 +176,15 @@ class IncomingLinkManager:
             message = decode_parent_message(data)
             if isinstance(message, Heartbeat):
                 self._handle_heartbeat(link, message, now_s)
+            elif isinstance(message, FrameOffer):
+                former_frames.handle_offer(self._node, link, message)
             else:
                 self._upstreams.handle_message(link, message)
                 if not isinstance(message, Keepalive):
                     self._node.checks.request_check(now_s)
             return
+        if data[0] == FRAGMENT_KIND and self._node.frame_searches:
+            former_frames.receive_fragment(self._node, link, data)
         upstream = link.upstreams.get(FRAME_ROUTING_HEADER.unpack_from(data)[1])
         if upstream is None or upstream.phase is not Phase.GRANTED:
             if upstream is not None and upstream.phase is Phase.STANDBY:

@@ -236,7 +236,9 @@ class OutgoingLinkManager:
     def _check_link(self, link: OutgoingLink, was_busy: bool, is_node_busy: bool, now_s: float) -> float:
         node, shaper = self._node, link.shaper
         timeout_s = CHILD_TIMEOUT_S if link.row.limit_kbps else UNPLANNED_CHILD_TIMEOUT_S
-        if not (link.downstreams or shaper.queue or shaper.backlog_bytes or link.deferred_prepares):
+        if not (
+            link.downstreams or shaper.queue or shaper.backlog_bytes or link.deferred_prepares or link.frame_searches
+        ):
             self._deactivate_link(link)
             link.withdraw_rate_request()
             return math.inf

@@ -39,6 +39,7 @@ def is_link_settled(link: OutgoingLink, now_s: float) -> bool:
         or link.peak_catch_up_kbps
         or link.speculative_limit_kbps
         or link.replaying_downstreams
+        or link.frame_searches
         or link.late_check_count
         or any(link.backlog_state)
         or shaper.bucket.refill_tokens(now_s) < _MIN_SETTLED_TOKEN_SHARE * shaper.bucket.capacity
@@ -57,7 +58,7 @@ def check_backlog(node: NodeState, link: OutgoingLink, now_s: float) -> None:
     extra_kbps += request_catch_up_rate(node, link, now_s)
     if link.catch_up_rates_kbps:
         shaper.burst_end_s = now_s + WINDOW_S
-    if extra_kbps or link.replaying_downstreams or link.rate_request != NO_RATE_REQUEST:
+    if extra_kbps or link.replaying_downstreams or link.frame_searches or link.rate_request != NO_RATE_REQUEST:
         rates_kbps = _compute_replay_rates_kbps(node, link, now_s)
         rates_kbps[Purpose.LIVE] += extra_kbps
         _update_request(node, link, rates_kbps, may_rise=waits_for_tokens)
@@ -120,6 +121,8 @@ def _compute_replay_rates_kbps(node: NodeState, link: OutgoingLink, now_s: float
             sizes_kbit[frame_range.purpose] += frame_kbit * (now_s < frame_range.deadline_s)
         if downstream.channel.history_transfers:
             sizes_kbit[Purpose.KEYFRAME] += histories.count_awaited_bytes(downstream) * KBIT_PER_BYTE
+    for search in link.frame_searches:
+        sizes_kbit[Purpose.RESUME] += search.awaited_bytes * search.is_fetched * KBIT_PER_BYTE
     return [size_kbit / duration_s for size_kbit, duration_s in zip(sizes_kbit, TARGET_DURATIONS_S, strict=True)]
 
 
@@ -187,7 +190,8 @@ def _drop_stale_frames(node: NodeState, link: OutgoingLink, waits_for_tokens: bo
     """Frames that wait far longer than planned are late anyway. Without them, new frames are live."""
     shaper = link.shaper
     if not waits_for_tokens:
-        shaper.remove_backlog_frames(retained_channels=link.downstreams)  # The child has shed the others.
+        channels = link.downstreams.keys() | {search.channel for search in link.frame_searches}
+        shaper.remove_backlog_frames(retained_channels=channels)  # The child has shed the others.
         link.late_check_count = 0
         return
     excess_s = shaper.backlog_bytes / shaper.bucket.rate - link.row.queue_delay_ms / 1000

@@ -120,7 +120,10 @@ class OriginSwitchovers:
         indexes = self._origin.flowing_channels | self._origin.find_connected_channels()
         unfinished_channels = {index for index in indexes if plan.can_publish(index) and may_have_successor(index)}
         unfinished_channels.update(index for index in self._running if index in plan.former_trees or has_just_stopped)
-        return len(unfinished_channels.union(channel.index for channel in self._list_ended_channels()))
+        for index, channel in self._node.channels.items():  # A resume may require its buffered frames.
+            if (channel.children.queues or channel.buffer) and plan.get_assignment(index).node != plan.index:
+                unfinished_channels.add(index)
+        return len(unfinished_channels)
 
     # The predecessor.
 

@@ -191,17 +191,21 @@ class Admission:
         return keyframe if keyframe is not None and self.ended_sequence < keyframe <= self.last_sequence else None
 
     def _request_retained_frames(self, viewer: Viewer, contiguous_sequence: int, now_s: float) -> bool:
-        """Return whether a resume from before a change of the origin waits for frames that an ancestor has."""
+        """Return whether a resume from before a change of the origin waits for frames that another node has."""
         if viewer.after_sequence is None or not viewer.accepts_gap or viewer.was_expired_at_request is not None:
             return False
         sequence, replay_limit = viewer.after_sequence + 1, self._data_plane.get_replay_limit(self._channel)
         if sequence >= min(replay_limit, contiguous_sequence):
             return False
-        if self._compute_age_s(sequence, is_extrapolated=False) > REPLAY_DURATION_S + now_s - viewer.request_time_s:
-            return False
         retained = self._data_plane.find_retained_sequences(self._channel)
         requested_sequences = viewer.retained_replay_sequences
         first_sequences = {replay_limit} if contiguous_sequence > replay_limit else set()
+        is_retained = sequence in retained and retained.stop == replay_limit
+        if not is_retained and self._fetch_former_frames(viewer, range(sequence, replay_limit), now_s):
+            self._request_replays(viewer, first_sequences)
+            return True
+        if self._compute_age_s(sequence, is_extrapolated=False) > REPLAY_DURATION_S + now_s - viewer.request_time_s:
+            return False
         if retained and sequence >= retained.start:
             if sequence < min(self._data_plane.find_contiguous_start(self._channel, retained.stop - 1), retained.stop):
                 first_sequences.add(sequence)
@@ -210,10 +214,40 @@ class Admission:
             return False
         elif retained or replay_limit != self._data_plane.plan.get_assignment(self._channel).epoch << EPOCH_SHIFT:
             return False  # Otherwise its gap ends at the new origin's first frame, like that of a running stream.
-        for first_sequence in sorted(first_sequences - requested_sequences):
-            self._data_plane.request_replay(self._channel, first_sequence, Purpose.RESUME)
-        requested_sequences |= first_sequences
+        self._request_replays(viewer, first_sequences)
         return bool(first_sequences)
+
+    def _request_replays(self, viewer: Viewer, first_sequences: set[int]) -> None:
+        for first_sequence in sorted(first_sequences - viewer.retained_replay_sequences):
+            self._data_plane.request_replay(self._channel, first_sequence, Purpose.RESUME)
+        viewer.retained_replay_sequences |= first_sequences
+
+    def _fetch_former_frames(self, viewer: Viewer, sequences: range, now_s: float) -> bool:
+        """Return whether `sequences` end at a switchover, and some of them are awaited from its former tree."""
+        assignment = self._data_plane.plan.get_assignment(self._channel)
+        if assignment.switchover is None:  # Otherwise the final sequence number has not arrived.
+            if assignment.last_sequence != sequences.stop - 1:
+                return False
+            frames = self._data_plane.get_buffered_frames(self._channel)
+            sequence = next((each for each in sequences if each not in frames), None)
+            if sequence is None or self._estimate_expiry_time_s(sequence, now_s) <= viewer.arrival_time_s:
+                return False
+        return self._data_plane.fetch_former_frames(self._channel, sequences)
+
+    def _estimate_expiry_time_s(self, sequence: int, now_s: float) -> float:
+        """Return when frame `sequence`, which is below the replay limit, leaves the replay buffers."""
+        self._measure_frame_interval()
+        interval_s = self._frame_interval_s or 1 / self._definition.fps
+        replay_limit = self._data_plane.get_replay_limit(self._channel)
+        if (expiry_time_s := self._data_plane.find_expiry_time_s(self._channel, sequence)) is None:
+            expiry_time_s = now_s - CHECK_INTERVAL_S - (replay_limit - sequence) * interval_s
+        final_sequence = self._data_plane.plan.get_assignment(self._channel).last_sequence
+        # The limit has passed it only because the new origin never had it. A higher limit shows that the new
+        # origin's first frame has expired, however late this node learned of the switchover.
+        if sequence <= final_sequence == replay_limit - 1:
+            final_expiry_s = self._data_plane.get_switchover_time_s(self._channel) + REPLAY_DURATION_S
+            expiry_time_s = max(expiry_time_s, final_expiry_s - (final_sequence - sequence) * interval_s)
+        return expiry_time_s
 
     def _is_resumption_expired(self, viewer: Viewer, now_s: float) -> bool:
         """Return whether the viewer's `after` was older than the replay buffers at its request, which permits a gap."""
@@ -223,20 +257,10 @@ class Admission:
             while sequence < replay_limit and sequence in frames:
                 sequence += 1
             first_sequence, max_age_s = viewer.after_sequence + 1, REPLAY_DURATION_S + now_s - viewer.request_time_s
-            if sequence < replay_limit:
-                self._measure_frame_interval()
-                interval_s = self._frame_interval_s or 1 / self._definition.fps
-                if (expiry_time_s := self._data_plane.find_expiry_time_s(self._channel, sequence)) is None:
-                    expiry_time_s = now_s - CHECK_INTERVAL_S - (replay_limit - sequence) * interval_s
-                final_sequence = self._data_plane.plan.get_assignment(self._channel).last_sequence
-                # The limit has passed it only because the new origin never had it. A higher limit shows that the new
-                # origin's first frame has expired, however late this node learned of the switchover.
-                if sequence <= final_sequence == replay_limit - 1:
-                    final_expiry_s = self._data_plane.get_switchover_time_s(self._channel) + REPLAY_DURATION_S
-                    expiry_time_s = max(expiry_time_s, final_expiry_s - (final_sequence - sequence) * interval_s)
-                viewer.was_expired_at_request = expiry_time_s <= viewer.arrival_time_s
-            elif self._compute_age_s(first_sequence, is_extrapolated=False) > max_age_s:
+            if self._compute_age_s(first_sequence, is_extrapolated=False) > max_age_s:
                 viewer.was_expired_at_request = True
+            elif sequence < replay_limit:
+                viewer.was_expired_at_request = self._estimate_expiry_time_s(sequence, now_s) <= viewer.arrival_time_s
             elif self._is_replay_starved(viewer, now_s) or sequence <= self._starved_sequence:
                 # A parent holds queued frames beyond their expiry. That must not delay the retry of a starved replay.
                 while sequence in frames:
@@ -298,7 +322,8 @@ class Admission:
             return Refusal("sequence_ahead", message)
         final_sequence = self._data_plane.plan.get_assignment(self._channel).last_sequence
         is_before_switchover = sequence <= final_sequence == self._data_plane.get_replay_limit(self._channel) - 1
-        if is_before_switchover and not viewer.retained_replay_sequences:
+        retained = self._data_plane.find_retained_sequences(self._channel)
+        if is_before_switchover and sequence not in retained:
             missing_frames = f"frames {sequence} to {final_sequence} of {name}"
             return Refusal(
                 "capacity", f"no reserved link leads from the former origin, which numbered {missing_frames}"

@@ -11,7 +11,7 @@ from relaytree.model.refusal import Refusal
 from relaytree.model.sizing import Descriptor, Load, compute_channel_load
 from relaytree.node.core.buffers.expiry_history import encode_history
 from relaytree.node.core.buffers.ranges import decode_range
-from relaytree.node.core.forwarding import frames, histories, paced_subscriptions, replays
+from relaytree.node.core.forwarding import former_frames, frames, histories, paced_subscriptions, replays
 from relaytree.node.core.state import Channel, Downstream, NodeState, OutgoingLink, Overdraft, Phase
 from relaytree.node.core.subscriptions import admission_probes, missing_frames
 from relaytree.node.core.subscriptions.end_marks import is_origin_for_request
@@ -20,6 +20,8 @@ from relaytree.node.core.subscriptions.upstream import MAX_HOP_COUNT, UpstreamMa
 from relaytree.node.core.wire import (
     ChildMessage,
     CycleProbe,
+    FetchFrames,
+    FindFrames,
     Grant,
     LagReport,
     LinkProtocolError,
@@ -50,7 +52,7 @@ DELAY_DECREASE_THRESHOLD_MS = 0.005
 DELAY_INCREASE_THRESHOLD_MS = 2.0
 # A repair displaces another only with this many times its viewers. Counts are incomplete while requests still arrive.
 DISPLACEMENT_FACTOR = 2
-_REQUEST_TYPES = Prepare, Subscribe
+_REQUEST_TYPES, _SEARCH_TYPES = (Prepare, Subscribe), (FindFrames, FetchFrames)
 
 
 class ChannelSource(Protocol):
@@ -81,6 +83,8 @@ class DownstreamManager:
         elif isinstance(message, CycleProbe):
             if downstream is not None:
                 self._upstreams.handle_cycle_probe(downstream.channel, message)
+        elif isinstance(message, _SEARCH_TYPES):
+            former_frames.handle_request(self._node, link, message)
         elif downstream is None:  # The message crossed a refusal, or it cancels a deferred request.
             link.deferred_prepares.pop(message.channel, None)
         elif isinstance(message, UpdateDemand):
