@@ -371,7 +371,9 @@ def test_switchover_waits_for_the_paths_and_not_for_a_long_delay_bound():
 @pytest.mark.xfail(reason="VT9", strict=True, raises=AssertionError)
 def test_viewers_that_only_different_origins_can_serve_are_all_served():
     topology = create_network()
-    trunks = [replace(trunk, capacity_mbps=1) if trunk.source in (WEST, EAST) else trunk for trunk in topology.trunks]
+    trunks = [
+        replace(trunk, capacity_mbps=1) if trunk.source_site in (WEST, EAST) else trunk for trunk in topology.trunks
+    ]
     driver = OriginDriver(replace(topology, trunks=tuple(trunks)), [(0, WEST_EDGE)])
     driver.set_viewers([(0, EAST_EDGE)], 1, is_blocked=True)
     driver.run_switchovers()
