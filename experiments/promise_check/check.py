@@ -11,10 +11,12 @@ from pathlib import Path
 
 import numpy as np
 from record import DEADLINE_S, DELAY_BOUND_S, Record
-from video import GOP_SIZE, STAMP, STAMP_PREFIX, VIDEO_PID, get_pid, remove_tables, split_packets
-from workload import HIGH_CHANNEL
+from video import GOP_SIZE, STAMP, STAMP_PID, STAMP_PREFIX, VIDEO_PID, get_pid, remove_tables, split_packets
+from workload import HIGH_CHANNEL, SLOWDOWNS
 
 Location = collections.namedtuple("Location", "publisher start end picture is_picture_start send_s")
+MAX_LATENESS_S = 10
+MAX_P99_LAG_S, MAX_LAG_S = 0.1, 0.4  # Later timers of the clients or emulators make a run invalid.
 
 
 class Checker:
@@ -22,7 +24,7 @@ class Checker:
 
     def __init__(self, record):
         self.record, self.results, self.counts = record, collections.defaultdict(list), collections.Counter()
-        self.locations, self.delays_s = {}, []
+        self.locations, self.delays_s, self.audio_streams = {}, [], {}
 
     def add_result(self, kind, time_s, message, request=None):
         if request:
@@ -49,6 +51,22 @@ class Checker:
         send_s = record.publishers[publisher]["send_times_s"][last]
         return Location(publisher, start, start + len(data), first, start - offsets[first] <= 188, send_s)
 
+    def is_audio_before_keyframe(self, channel, data):
+        """An origin discards a publisher's video, and the stamps, up to its first keyframe. The rest is unchanged."""
+
+        def remove_video(data):
+            return b"".join(packet for packet in split_packets(data) if get_pid(packet) not in (VIDEO_PID, STAMP_PID))
+
+        if any(get_pid(packet) == VIDEO_PID for packet in split_packets(data)):
+            return False
+        for publisher in self.record.publishers:
+            if publisher["channel"] == channel:
+                if (index := publisher["index"]) not in self.audio_streams:
+                    self.audio_streams[index] = remove_video(self.record.streams[index])
+                if remove_video(data) in self.audio_streams[index]:
+                    return True
+        return False
+
     def check_payloads(self):
         """Each number has one payload, which continues its publisher's bytes from the previous number."""
         record, previous_key, previous, positions = self.record, (None, None), None, {}
@@ -58,6 +76,13 @@ class Checker:
             if (channel, sequence) == previous_key:
                 self.add_result("1 numbering", time_s, f"{name} has two payloads")
             previous = previous if previous_key == (channel, sequence - 1) else None
+            if previous_key[0] != channel or sequence - previous_key[1] > 10**6:  # Another incarnation.
+                has_keyframe = False
+            has_keyframe |= bool(flags & 1)
+            if not has_keyframe and self.is_audio_before_keyframe(channel, data):
+                self.counts["audio frames before a first keyframe"] += 1
+                previous_key, previous = (channel, sequence), None
+                continue
             location = self.locations[channel, sequence, checksum] = self.locate_bytes(channel, data, previous)
             if location is None and (previous or STAMP_PREFIX in data):
                 self.add_result("1 payload", time_s, f"{name} has {len(data)} bytes that were not published")
@@ -94,16 +119,17 @@ class Checker:
         for (time_s, edge), fault in itertools.product(request["redirects"], record.data_faults):
             if (
                 edge in fault["names"]
-                and fault["action"] != "isolate"
+                and fault["action"] not in ("isolate", *SLOWDOWNS)
                 and fault["start_s"] + 2 < time_s < fault["end_s"]
             ):
                 self.add_result("1 redirect", time_s, f"to {edge}, which is down", request)
         cutoffs = [f for edge in edges for f in record.list_cutoffs(request | {"edge": edge}, start_s - 2, answer_s)]
-        if any(fault["action"] != "isolate" and set(edges) & set(fault["names"]) for fault in cutoffs):
+        if any(f["action"] not in ("isolate", *SLOWDOWNS) and set(edges) & set(f["names"]) for f in cutoffs):
             return
         if request["status"] == 200:
             for fault in record.list_cutoffs(request, answer_s, answer_s):
-                if start_s > fault["start_s"] + DEADLINE_S and answer_s < fault["end_s"]:
+                is_overdue = start_s > fault["start_s"] + DEADLINE_S and answer_s < fault["end_s"]
+                if is_overdue and fault["action"] not in SLOWDOWNS:
                     self.add_result("1 cut_off_edge_admits", answer_s, "", request)
         if answer_s - start_s > DEADLINE_S:
             self.add_result("2 slow_answer", answer_s, f"status={request['status']}", request)
@@ -111,7 +137,12 @@ class Checker:
             self.add_result("2 no_answer", answer_s, str(request["error"]), request)
         if request["outcome"] == "refused":
             reason = request["error"]["reason"]
-            times_s = [fault[key] for fault in record.data_faults for key in ("start_s", "end_s")]
+            faults = [
+                fault
+                for fault in record.data_faults
+                if any(start_s - DEADLINE_S <= fault[key] <= answer_s for key in ("start_s", "end_s"))
+                and fault["action"] != "terminate"
+            ]
             if request["status"] != 503 or not request["error"]["message"]:
                 kind = "2 wrong_refusal"
             elif cutoffs:
@@ -120,7 +151,7 @@ class Checker:
                 kind = "(refusal behind the full trunk)"
             elif record.is_outage(answer_s) and reason in ("capacity", "not_ready"):
                 kind = f"({reason} without a planner majority)"
-            elif any(start_s - DEADLINE_S <= time_s <= answer_s for time_s in times_s):
+            elif any(record.may_affect_request(request, fault) for fault in faults):
                 kind = "(refusal within 2 s of a fault or heal)"
             else:
                 kind = "2 priority" if request["channel"] == HIGH_CHANNEL else "2 feasible_refusal"
@@ -141,7 +172,7 @@ class Checker:
             kind = "(gap of an origin's failover or restart)" if is_timely else "1 gap"
         elif record.list_recent_faults(request, time_s):
             kind = "(gap within 2 s of a fault)"
-        elif any(f["action"] == "pause" for f in record.list_cutoffs(request, time_s - 0.5, time_s)):
+        elif any(f["action"] in ("pause", "slow") for f in record.list_cutoffs(request, time_s - 0.5, time_s)):
             kind = "(gap of a paused edge)"
         else:
             kind = "1 gap"
@@ -193,13 +224,21 @@ class Checker:
         self.check_liveness(request, times_s[delays_s < DELAY_BOUND_S])
         if keys and "start" in request["query"] and not is_keyframe[0]:
             self.add_result("1 keyframe_start", times_s[0], "", request)
-        late_records = [(row[1], row[4]["is_late"]) for row in request["records"] if row[2] == 5]
-        late_start_s, previous_index = 0, -2
+        late_records = [(row[0], row[4]["is_late"]) for row in request["records"] if row[2] == 5]
+        late_start_s = unmarked_start_s = previous_s = -math.inf
         for index in np.flatnonzero(is_counted & (delays_s >= DELAY_BOUND_S)):
             time_s, message = times_s[index], f"delay {delays_s[index]:.2f} s"
-            late_start_s, previous_index = late_start_s if index == previous_index + 1 else time_s, index
-            is_marked = next((is_late for at_s, is_late in late_records[::-1] if at_s <= time_s), False)
-            if time_s - late_start_s > 1 and not is_marked:
+            is_consecutive = index > 0 and times_s[index - 1] == previous_s
+            if not is_consecutive and time_s - previous_s >= 0.5:  # Only 0.5 s of timely frames end a lateness.
+                late_start_s = unmarked_start_s = time_s
+            previous_s = time_s
+            if time_s - late_start_s > MAX_LATENESS_S:
+                self.add_result("2 lasting_lateness", time_s, message, request)
+            if time_s - late_start_s > 1:
+                self.late_intervals_s[channel, request["edge"]][late_start_s + 1] = time_s
+            is_marked = next((is_late for frame_count, is_late in late_records[::-1] if frame_count <= index), False)
+            unmarked_start_s = math.inf if is_marked else min(unmarked_start_s, time_s)
+            if time_s - unmarked_start_s > 1:
                 self.add_result("2 silent_lateness", time_s, message, request)
             cutoffs = record.list_cutoffs(request, time_s - DEADLINE_S, time_s)
             if delays_s[index] > 2 and any(request["edge"] in fault["names"] for fault in cutoffs):
@@ -207,6 +246,14 @@ class Checker:
             is_counted[index] = not cutoffs and not record.list_recent_faults(request, time_s)
         pair = self.pairs[channel, request["edge"]]
         pair.append(np.stack([times_s, delays_s, is_keyframe], 1)[is_counted])
+
+    def check_late_admission(self, request):
+        """A pair that has been late for 1 s admits no new viewer. A resume is not new."""
+        intervals_s = self.late_intervals_s[request["channel"], request["edge"]].items()
+        if "after" not in request["query"] and any(
+            first_s < request["start_s"] and request["answer_s"] < last_s for first_s, last_s in intervals_s
+        ):
+            self.add_result("2 late_admission", request["answer_s"], "", request)
 
     def check_transport_stream(self, request):
         """The bytes begin at a keyframe, and skip only to a later keyframe after a fault."""
@@ -241,7 +288,7 @@ class Checker:
                 self.add_result("1 stall", last_s, f"stream.ts for {last_s - first_s:.2f} s", request)
 
     def check_requests(self):
-        self.pairs = collections.defaultdict(list)
+        self.pairs, self.late_intervals_s = collections.defaultdict(list), collections.defaultdict(dict)
         for request in self.record.requests:
             self.counts.update(requests=1, frames=len(request["sequences"]), redirects=len(request["redirects"]))
             self.check_answer(request)
@@ -259,6 +306,9 @@ class Checker:
                     self.check_gap(request, frame_count, time_s, sequence, detail)
                 elif kind == 5 and detail["is_late"]:
                     self.add_result("(late record)", time_s, str(detail), request)
+        for request in self.record.requests:
+            if request["status"] == 200:
+                self.check_late_admission(request)
         for (channel, edge), parts in self.pairs.items():
             rows = np.concatenate(parts)
             self.delays_s.append(rows[:, 1])
@@ -446,8 +496,17 @@ class Checker:
         for message in record.client_errors:
             self.add_result("client_error", record.end_s, message)
 
+    def check_validity(self):
+        record = self.record
+        p99_lag_s, max_lag_s = np.percentile(record.lags[:, 1], [99, 100])
+        if p99_lag_s > MAX_P99_LAG_S or max_lag_s > MAX_LAG_S:
+            message = f"the machine was overloaded: timer lag p99 {p99_lag_s:.3f} s, worst {max_lag_s:.3f} s"
+            self.add_result("invalid_run", record.lags[record.lags[:, 1].argmax(), 0], message)
+        if record.skipped_steps:
+            self.add_result("invalid_run", record.end_s, f"not played within --max-duration-s: {record.skipped_steps}")
+
     def check_record(self):
-        for name in ("payloads", "requests", "hls", "epochs", "byte_limits", "loops", "operations"):
+        for name in ("payloads", "requests", "hls", "epochs", "byte_limits", "loops", "operations", "validity"):
             getattr(self, f"check_{name}")()
         self.results = {kind: sorted(rows) for kind, rows in sorted(self.results.items()) if rows}
         return self

@@ -19,8 +19,12 @@ def plant_errors(record):
     last_sequence = requests[1]["sequences"][50] - 1
     gap = {"last_sequence": last_sequence, "reason": "upstream_failure"}
     requests[1]["records"].append((50, requests[1]["times_s"][50], 1, last_sequence - 1, gap))
-    for index in range(50, 300):
+    for index in range(50, 330):
         requests[3]["times_s"][index] += 0.45
+    admission_s = requests[3]["times_s"][150]
+    times_s = {"start_s": admission_s, "answer_s": admission_s + 0.1, "close_s": admission_s + 0.2}
+    no_output = {key: [] for key in ("times_s", "sequences", "checksums", "records")}
+    record.requests.append(requests[3] | times_s | no_output | {"query": {}, "outcome": "left", "previous": None})
     requests[4].update(outcome="end", close_s=time_s, error={"reason": "capacity"})
     refusal = {"status": 503, "outcome": "refused", "error": {"reason": "capacity", "message": "planted"}}
     record.requests.append(requests[5] | refusal | {"start_s": time_s, "answer_s": time_s + 2.1})
@@ -48,7 +52,7 @@ def plant_errors(record):
     kinds = {
         1: "order gap stall interruption numbering payload unmarked_loss keyframe_flag "
         "hls_order hls_payload hls_numbering",
-        2: "delay keyframe_delay silent_lateness feasible_refusal slow_answer",
+        2: "delay keyframe_delay silent_lateness lasting_lateness late_admission feasible_refusal slow_answer",
         3: "epoch_order epoch_conflict unsaved_epoch lost_epoch lost_change",
         4: "capacity byte_limit loop",
     }

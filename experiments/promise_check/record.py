@@ -101,13 +101,28 @@ class Record:
         return [fault for fault in faults if self.is_downstream(request, fault)]
 
     def list_cutoffs(self, request, first_s, last_s):
-        """Return the faults of the interval that leave the pair no path. Any metro has trunks around one fault."""
+        """Return the faults of the interval that leave the pair no healthy path. Any metro has a second trunk."""
         channel, edge_faults, origin_faults = request["channel"], [], []
         for fault in self.data_faults:
             if fault["start_s"] <= last_s and fault["heals_s"].get(channel, fault["end_s"]) >= first_s:
                 edge_faults += [fault] * (request["edge"] in fault["names"])
                 origin_faults += [fault] * (fault["names"][0] in self.origins[channel])
         return edge_faults + origin_faults * (self.origins[channel] == {fault["names"][0] for fault in origin_faults})
+
+    def may_affect_request(self, request, fault):
+        """Return whether `fault` can be upstream of a request that has no subscription yet."""
+        names, site = set(fault["names"]), self.sites[request["edge"]]
+        if names & self.origins[request["channel"]] or site in {self.sites.get(name, name) for name in names}:
+            return True
+        # The plan may route a join through any node that has the channel.
+        return any(
+            grant_s <= fault["end_s"] + DEADLINE_S
+            and close_s > fault["start_s"]
+            and bool({parent, child} & names or {self.sites[parent], self.sites[child]} == names)
+            for (channel, child), grants in self.parents.items()
+            if channel == request["channel"]
+            for grant_s, close_s, parent in grants
+        )
 
     def is_outage(self, time_s):
         """A restarted replica counts 2 s after its start, and the exemptions last for 2 s more."""

@@ -4,6 +4,7 @@ import argparse
 import asyncio
 import collections
 import contextlib
+import itertools
 import json
 import multiprocessing
 import os
@@ -20,27 +21,32 @@ from urllib.parse import urlsplit
 
 import aiohttp
 from clients import run_clients
-from workload import SCARCE_SITE, create_network, create_viewer_jobs, read_tables, write_tables
+from workload import SCARCE_SITE, SLOWDOWNS, create_network, create_viewer_jobs, read_tables, write_tables
 
 DATA_STEPS = (
     "kill_relay,pause_relay,isolate_relay,cut_trunk,isolate_site,kill_origin,pause_origin,terminate_relay,"
-    "drain_relay,drain_origin,drain_trunk,apply_origins,pause_planners,kill_planners,kill_viewer_edge"
+    "drain_relay,drain_origin,drain_trunk,apply_origins,pause_planners,kill_planners,kill_viewer_edge,"
+    "throttle_trunk,throttle_relay,slow_relay"
 )
 CONTROL_STEPS = ["kill_leader", "rollback_leader", "wipe_leader", "pause_leader", "isolate_leader", "kill_frontend"]
-CONTROL_STEPS += ["wipe_follower", "rollback_follower"]
-FIRST_FAULT_S, STEP_INTERVAL_S = 30, 4.5
+CONTROL_STEPS += ["wipe_follower", "rollback_follower", "slow_leader"]
+FIRST_FAULT_S, STEP_INTERVAL_S, MAX_DURATION_S = 30, 4.5, 300
+SLOWDOWN_DURATION_S, SLOW_PERIOD_S, MIN_THROTTLE_BYTES_PER_S = 6, 0.25, 8000
+LOAD_OPTIONS = ("viewer_count", "channel_count", "client_count", "worker_edge_count")
+DEFAULT_LOADS = {"curlew-300": (700, 40, 8, 2), "curlew-24": (40, 8, 1, 1)}
 
 
 class Run:
     def __init__(self, options, tables, generator):
         self.options, self.tables, self.generator = options, tables, generator
         self.directory, self.faults, self.operations = options.output_directory, [], []
-        self.partitions = {"isolated_groups": [], "cut_trunks": []}
+        self.partitions = {"isolated_groups": [], "cut_trunks": [], "rate_limits": []}
+        self.bucket_indexes = itertools.count()
         self.read_cluster_file()
         self.planners = self.list_names("planner")
         self.edges = [name for name in self.list_names("edge") if self.processes[name]["site"] != SCARCE_SITE]
         self.origins = generator.sample(self.list_names("origin")[:-1], len(self.list_names("origin")) - 1)
-        self.cpu_samples, self.epoch_hashes = [], set()
+        self.cpu_samples, self.epoch_hashes, self.skipped_steps = [], set(), []
 
     def read_cluster_file(self):
         content = json.loads((self.directory / "state/cluster.json").read_text())
@@ -115,17 +121,52 @@ class Run:
         results = await asyncio.gather(*(self.send_request(n, "/v1/partitions", "PUT", self.partitions) for n in names))
         assert all(status == 200 for status, _ in results), results
 
-    async def inject_fault(self, action, names, duration_s, is_drained=False):
+    async def create_rate_limits(self, names, level):
+        """Limit each direction of a node or trunk to `level` times the rate of its busier direction."""
+        rows = self.tables["nodes"]
+        groups = [[i for i, row in enumerate(rows) if name in (row["node"], row["site"])] for name in names]
+        first, second = groups if len(groups) == 2 else (groups[0], list(range(len(rows))))
+        results = await asyncio.gather(*(self.send_request(n, "/v1/link-rates") for n in self.list_names("emulator")))
+        assert all(status == 200 for status, _ in results), results
+        directions, links = ((first, second), (second, first)), [link for _, links in results for link in links]
+        bytes_per_s = max(
+            sum(rate for source, target, rate in links if source in sources and target in targets)
+            for sources, targets in directions
+        )
+        limit = {"bytes_per_s": max(MIN_THROTTLE_BYTES_PER_S, level * bytes_per_s)}
+        return [limit | {"bucket_index": next(self.bucket_indexes), "sources": s, "targets": t} for s, t in directions]
+
+    async def run_duty_cycle(self, names, level, duration_s):
+        """Let `names` run for only the share `level` of each `SLOW_PERIOD_S`."""
+        deadline_s = time.time() + duration_s
+        while True:
+            self.send_signal(names, signal.SIGSTOP)
+            await asyncio.sleep(SLOW_PERIOD_S * (1 - level))
+            self.send_signal(names, signal.SIGCONT)
+            if time.time() > deadline_s:
+                return
+            await asyncio.sleep(SLOW_PERIOD_S * level)
+
+    async def inject_fault(self, action, names, duration_s, is_drained=False, level=0.1):
+        rate_limits = await self.create_rate_limits(names, level) if action == "throttle" else []
         fault = {"action": action, "names": names, "start_s": time.time(), "end_s": float("inf")}
         fault["is_drained"] = is_drained
         self.faults.append(fault)
-        print(f"{time.time() - self.zero_s:.1f}", action, *names[:3], flush=True)
+        print(f"{time.time() - self.zero_s:.1f}", action, *names[:3], *[level] * (action in SLOWDOWNS), flush=True)
         if key := {"isolate": "isolated_groups", "cut": "cut_trunks"}.get(action):
             self.partitions[key].append(names)
             await self.set_partitions()
             await asyncio.sleep(duration_s)
             self.partitions[key].remove(names)
             await self.set_partitions()
+        elif action == "throttle":
+            self.partitions["rate_limits"] = rate_limits
+            await self.set_partitions()
+            await asyncio.sleep(duration_s)
+            self.partitions["rate_limits"] = []
+            await self.set_partitions()
+        elif action == "slow":
+            await self.run_duty_cycle(names, level, duration_s)
         elif action == "pause":
             self.send_signal(names, signal.SIGSTOP)
             await asyncio.sleep(duration_s)
@@ -179,6 +220,9 @@ class Run:
             if exit_status == 0 and target == "trunk":
                 await self.inject_fault("cut", trunk, 1, is_drained=True)
             await self.run_command("undrain", drain_target)
+        elif action in SLOWDOWNS:
+            level = self.generator.choice([0.3, 0.5, 0.7] if action == "throttle" else [0.02, 0.1, 0.3])
+            await self.inject_fault(action, names[target], SLOWDOWN_DURATION_S, level=level)
         elif target == "site":
             planner_sites = {self.processes[name]["site"] for name in self.planners}
             sites = sorted({self.processes[name]["site"] for name in self.edges} - planner_sites)
@@ -229,7 +273,7 @@ class Run:
         steps = self.options.steps.split(",")
         for step in self.generator.sample(steps, len(steps)):
             if time.time() > self.zero_s + self.options.max_duration_s:
-                print("not played:", step)
+                self.skipped_steps.append(step)
                 continue
             await self.play_data_step(step)
             await asyncio.sleep(STEP_INTERVAL_S)
@@ -291,6 +335,7 @@ class Run:
             stop_event.set()
         record = asyncio.run(self.call_with_client(self.read_final_state)) | {"end_s": end_s}
         keys = ("tables", "faults", "operations", "zero_s", "cpu_samples", "token_results", "processes", "tokens")
+        keys += ("skipped_steps",)
         (self.directory / "run.pickle").write_bytes(pickle.dumps(record | {key: getattr(self, key) for key in keys}))
         for worker in workers:
             worker.join()
@@ -303,13 +348,17 @@ def main():
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("output_directory", type=lambda text: Path(text).absolute())
     parser.add_argument("--seed", type=int, default=1)
-    parser.add_argument("--network", default="curlew-300")
-    parser.add_argument("--channel-count", type=int, default=40)
-    parser.add_argument("--viewer-count", type=int, default=700)
-    parser.add_argument("--client-count", type=int, default=8)
-    parser.add_argument("--max-duration-s", type=float, default=215)
-    parser.add_argument("--steps", default=DATA_STEPS)
+    parser.add_argument("--network", choices=DEFAULT_LOADS, default="curlew-300")
+    for name in LOAD_OPTIONS:
+        parser.add_argument("--" + name.replace("_", "-"), type=int, help="The default depends on --network.")
+    parser.add_argument("--max-duration-s", type=float, default=MAX_DURATION_S, help="No step begins later.")
+    parser.add_argument("--steps", default=DATA_STEPS, help="ACTION_TARGET,...; played in random order.")
     options = parser.parse_args()
+    for name, default in zip(LOAD_OPTIONS, DEFAULT_LOADS[options.network], strict=True):
+        if getattr(options, name) is None:
+            setattr(options, name, default)
+    if options.max_duration_s > MAX_DURATION_S:
+        parser.error(f"--max-duration-s is {options.max_duration_s}; the clips permit at most {MAX_DURATION_S}")
     options.relaytree = Path(sys.executable).with_name("relaytree")
     options.output_directory.mkdir()
     generator = random.Random(options.seed)

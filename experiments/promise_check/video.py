@@ -1,12 +1,13 @@
 """H.264 and AAC clips from ffmpeg, and the MPEG-TS that each publisher sends."""
 
 import functools
+import os
 import struct
 import subprocess
 import tempfile
 from pathlib import Path
 
-FPS, GOP_SIZE, PACKET_SIZE = 25, 50, 188
+FPS, GOP_SIZE, PACKET_SIZE, CLIP_DURATION_S = 25, 50, 188, 370
 VIDEO_PID, STAMP_PID, NULL_PID, TABLE_PIDS = 256, 0x1FF0, 0x1FFF, (0, 17, 4096)
 STAMP_PREFIX, STAMP = b"promise-check", struct.Struct("!HI")  # publisher index, picture index
 CLIP_DIRECTORY = Path(tempfile.gettempdir(), "promise-check-clips")
@@ -28,13 +29,15 @@ def split_packets(data):
 @functools.cache
 def load_clip(clip_index):
     """Return the packets of each picture, with the tables before it and the audio after it."""
-    path = CLIP_DIRECTORY / f"{clip_index}.ts"
+    path = CLIP_DIRECTORY / f"{clip_index}-{CLIP_DURATION_S}.ts"
     if not path.exists():
         CLIP_DIRECTORY.mkdir(exist_ok=True)
-        options = f"-t 300 -c:v libx264 -preset veryfast -crf 31 -pix_fmt yuv420p -g {GOP_SIZE} -sc_threshold 0"
-        options += " -c:a aac -b:a 24k"
+        options = f"-t {CLIP_DURATION_S} -c:v libx264 -preset veryfast -crf 31 -pix_fmt yuv420p -g {GOP_SIZE}"
+        options += " -sc_threshold 0 -c:a aac -b:a 24k"
         inputs = ["-f", "lavfi", "-i", SOURCES[clip_index], "-f", "lavfi", "-i", "sine"]
-        subprocess.run(["ffmpeg", "-nostdin", "-v", "error", *inputs, *options.split(), path], check=True)
+        partial_path = path.with_suffix(f".{os.getpid()}.ts")
+        subprocess.run(["ffmpeg", "-nostdin", "-v", "error", *inputs, *options.split(), partial_path], check=True)
+        partial_path.rename(path)
     pictures, tables = [], []
     for packet in split_packets(path.read_bytes()):
         if get_pid(packet) in TABLE_PIDS:

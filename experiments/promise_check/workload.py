@@ -7,6 +7,7 @@ from video import FPS, GOP_SIZE, PACKET_SIZE, SOURCES, load_clip
 
 SCARCE_SITE, SCARCE_TRUNK_MBPS = "scarce", 3
 LOW_CHANNELS, HIGH_CHANNEL = [f"low-{index}" for index in range(9)], "high"
+SLOWDOWNS = ("throttle", "slow")
 
 
 def read_tables(directory):
@@ -75,7 +76,7 @@ def create_viewer_jobs(options, tables, generator):
         add_job(generator.uniform(5, 17), "follow_channel", query, generator.random() < 0.3)
     for edge in generator.sample(edges, len(edges) // 2):  # A flash crowd on the least watched channel.
         add_job(generator.uniform(19, 25), "follow_channel", {"viewers": 500}, False, edge=edge, channel=channels[-1])
-    for edge in generator.sample(edges, 2):  # Above 25 HTTPS viewers, an edge starts workers.
+    for edge in generator.sample(edges, options.worker_edge_count):  # Above 25 HTTPS viewers, an edge starts workers.
         for _ in range(35):
             add_job(generator.uniform(5, 17), "follow_channel", {}, False, edge=edge)
     for _ in range(options.viewer_count // 40 + 2):
@@ -83,9 +84,15 @@ def create_viewer_jobs(options, tables, generator):
         add_job(generator.uniform(8, 17), "follow_channel", {}, False, "stream.ts")
         for _ in range(2):
             add_job(generator.uniform(10, 17), "play_hls", channel=generator.choice(channels[:8]))
-    for _ in range(options.viewer_count * 2):
+    for _ in range(max(options.viewer_count * 2, round(options.max_duration_s * 2))):
         query = {"start": "keyframe"} if generator.random() < 0.5 else {}
-        add_job(generator.uniform(8, 240), "request_stream", query, generator.random() < 0.5, generator.uniform(0.5, 6))
+        add_job(
+            generator.uniform(8, options.max_duration_s),
+            "request_stream",
+            query,
+            generator.random() < 0.5,
+            generator.uniform(0.5, 6),
+        )
     for index, channel in enumerate(LOW_CHANNELS):
         add_job(6 + index * 1.5, "follow_channel", {}, False, edge=f"scarce-{1 + index % 2}", channel=channel)
     add_job(25, "follow_channel", {}, False, edge="scarce-1", channel=HIGH_CHANNEL)
