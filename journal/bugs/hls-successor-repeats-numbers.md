@@ -6,7 +6,7 @@ Found by an independent tester (a model), with random faults on virtual time.
 
 **Cause.** An origin that becomes active begins with its retained keyframe, and took its numbers from that frame's arrival. Both origins began with their copies of one keyframe.
 
-**Fix.** The numbers come from the time of the activation. The run then had no violation. Activations under 1 s apart can still repeat a number, like a [slow clock](TL3-LE1-U5-open-hls-issues.md).
+**Fix.** The numbers come from the time of the activation. The run then had no violation. Activations under 1 s apart need the [predecessor's report](U5-PV1-origins-repeat-numbers.md), like a slow clock.
 
 **Cost.** None.
 

@@ -75,6 +75,7 @@ async def serve_node(options: ProcessOptions, event_log: EventLog) -> None:
             control_tasks.append(tasks.create_task(api.redirect_notices.exchange_notices(peers)))
         if process_config.role == "origin":
             control_tasks.append(tasks.create_task(StandbyPublishers(node, peers, api.get_video_states).run()))
+            control_tasks.append(tasks.create_task(api.used_numbers.exchange_numbers(peers)))
             requests = SwitchoverRequests(node.plan, node.switchovers, peers, api.schedule_switchover)
             control_tasks.append(tasks.create_task(requests.run()))
         gc.set_threshold(GC_THRESHOLD)

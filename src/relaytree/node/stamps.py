@@ -55,6 +55,8 @@ class Stamp(msgspec.Struct, frozen=True, array_like=True, omit_defaults=True):
     part_target_us: int = 0
     is_discontinuity: bool = False  # It is the channel's first segment with its `discontinuity_index`.
     renditions: tuple[Rendition, ...] = ()  # Of the channel's program, with the channel itself.
+    # In an audio-only rendition: the recent segments in which the program's video begins without a keyframe.
+    dependent_indexes: tuple[int, ...] = ()
 
 
 _decoder = msgspec.msgpack.Decoder(Stamp)

@@ -249,8 +249,14 @@ def test_renumbered_table_keeps_its_clock_reference():
     assert section_packet[10] >> 1 & 31 == 16
 
 
-@pytest.mark.xfail(reason="PV1", strict=True, raises=AssertionError)
-def test_different_tables_at_two_successive_origins_have_different_versions():
+@pytest.mark.parametrize(
+    "is_reported",
+    [True, pytest.param(False, marks=pytest.mark.xfail(reason="PV1", strict=True, raises=AssertionError))],
+)
+def test_different_tables_at_two_successive_origins_have_different_versions(is_reported):
     chunks = [create_tables([(H264, VIDEO_PID), (AAC, audio_pid)]) + IDR_PICTURE for audio_pid in (0x101, 0x201)]
-    outputs = [join_payloads(segment_chunks([chunk], 0, TableVersions())) for chunk in chunks]
+    first_versions, second_versions = TableVersions(), TableVersions()
+    outputs = [join_payloads(segment_chunks(chunks[:1], 0, first_versions))]
+    second_versions.peer_versions = first_versions.used_versions if is_reported else {}
+    outputs.append(join_payloads(segment_chunks(chunks[1:], 0, second_versions)))
     assert len({list_packets(output, PMT_PID)[0][10] for output in outputs}) == 2

@@ -34,9 +34,11 @@ class Origin:
     """Channels 0 and 1 are renditions of a program."""
 
     def __init__(self, keyframe_interval_s=2, program_names=("sport", "sport"), fps=25):
-        self._plan, programs, self._declaration = NodePlan("origin"), {}, (500, fps, keyframe_interval_s, 8)
+        self._plan, self.programs, self._declaration = NodePlan("origin"), {}, (500, fps, keyframe_interval_s, 8)
         self.apply_programs(program_names)
-        self.numberings = [SegmentNumbering(self._plan, channel, programs, lambda: self._now_us) for channel in (0, 1)]
+        self.numberings = [
+            SegmentNumbering(self._plan, channel, self.programs, lambda: self._now_us) for channel in (0, 1)
+        ]
         self.frames, self.publishers = ([], []), [object(), object()]
 
     def apply_programs(self, program_names):

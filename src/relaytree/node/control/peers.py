@@ -39,6 +39,10 @@ class StandbyRequest(msgspec.Struct, tag=True):
     origin: int  # The requesting node.
 
 
+class UsedNumbersRequest(msgspec.Struct, tag=True):
+    """Batches with the HLS numbers and the table versions of the sender's channels follow."""
+
+
 class SwitchoverRequest(msgspec.Struct, tag=True):
     """Maps from channel to the epoch of its switchover follow, and each is answered with new `FinalSequence`s."""
 
@@ -65,7 +69,14 @@ class SessionUsage(msgspec.Struct, tag=True):
 
 
 Request = (
-    SessionQuery | SessionUsage | RedirectNotice | TunnelRequest | PingRequest | StandbyRequest | SwitchoverRequest
+    SessionQuery
+    | SessionUsage
+    | RedirectNotice
+    | TunnelRequest
+    | PingRequest
+    | StandbyRequest
+    | SwitchoverRequest
+    | UsedNumbersRequest
 )
 # These save the round trip of a challenge. A ping has no effect, and a tunnel opens only after the client's acceptance.
 _UNCHALLENGED_REQUESTS = (PingRequest, TunnelRequest)

@@ -3,8 +3,9 @@
 A *timeline* is a run of continuous timestamps, with one discontinuity index. The renditions of a program share it: the
 first to reach a segment boundary records it, and the others follow. An audio-only rendition records none beside one
 with video, which could not follow. While an origin stays active its numbers are consecutive. One that becomes active
-starts both counters at its wall clock, which advances faster than any counter. So it needs nothing from its
-predecessor, and repeats no number of one that a partition keeps running. See journal/hls-numbering.md.
+starts both counters at its wall clock, which advances faster than any counter, or else above the latest number that
+another origin has reported. So it waits for no predecessor, and repeats no number of one that a partition keeps
+running. See journal/hls-numbering.md.
 """
 
 import math
@@ -21,6 +22,7 @@ from relaytree.node.stamps import (
     LONG_PART_TARGET_US,
     MAX_SEGMENT_EXCESS_S,
     MAX_TARGET_DURATION_S,
+    MIN_SEGMENT_COUNT,
     SHORT_PART_TARGET_US,
     Rendition,
     Stamp,
@@ -30,6 +32,8 @@ from relaytree.node.stamps import (
 
 # Counting half seconds from 2023 keeps the numbers below 2^31 until 2057. Some players hold them in 32 bits.
 _COUNTER_START_US, _COUNTER_INTERVAL_US = 1_672_531_200_000_000, 500_000
+# After its report, an origin may at once number the rest of a retained GOP, and the keyframe that follows it.
+_UNREPORTED_SEGMENT_COUNT = 3
 _MIN_SHORT_PART_FPS = 14
 _MIN_PART_SHARE = 0.85  # Of the part target duration (RFC 8216bis, 4.4.4.9).
 _TIMESTAMP_PERIOD_S = 2**33 / 90_000
@@ -111,6 +115,18 @@ class Program:
         self.timeline: _Timeline | None = None  # The newest.
         self.last_segment_index = 0
         self.renditions: dict[int, tuple[Rendition, int]] = {}  # By channel, with the wall-clock time in µs.
+        self.peer_segment_index = 0  # The highest that another origin has reported.
+        self._counter_start_us = _COUNTER_START_US
+
+    def record_peer_index(self, segment_index: int, time_us: int) -> None:
+        """Another origin has used `segment_index`, and may continue. `time_us` is the local wall-clock time."""
+        if segment_index > self.peer_segment_index:
+            lead_us = (segment_index + _UNREPORTED_SEGMENT_COUNT + 1) * _COUNTER_INTERVAL_US
+            self.peer_segment_index, self._counter_start_us = segment_index, min(time_us - lead_us, _COUNTER_START_US)
+
+    def compute_first_index(self, time_us: int) -> int:
+        """Return the index of the first segment, if this origin becomes active at the wall-clock time `time_us`."""
+        return max((time_us - self._counter_start_us) // _COUNTER_INTERVAL_US, self.last_segment_index + 1)
 
     def list_renditions(self, time_us: int) -> tuple[Rendition, ...]:
         """Return those that have begun a segment recently."""
@@ -222,8 +238,7 @@ class SegmentNumbering:
         else:
             if timeline is None:
                 # Not from `time_us`: the predecessor may have begun with its own copy of this retained keyframe.
-                index = (self._read_time_us() - _COUNTER_START_US) // _COUNTER_INTERVAL_US
-                index = max(index, program.last_segment_index + 1, self._segment_index + 1)
+                index = max(program.compute_first_index(self._read_time_us()), self._segment_index + 1)
                 timeline = _Timeline(index, plan.epoch or 0, time_us, self._timestamp_s)
             else:
                 index, start_time_us = program.last_segment_index + 1, max(time_us, self._compute_time_us(1))
@@ -323,7 +338,12 @@ class SegmentNumbering:
         rendition = Rendition(self._channel, codecs, *self._description[1:3], *self._find_rates())
         program.renditions[self._channel] = rendition, time_us
         details = self._target_duration_s, self._part_target_us, is_discontinuity, program.list_renditions(time_us)
-        return encode_stamp(Stamp(*self._start_part(), self.audio.start_segment(), *details))
+        dependent_indexes = tuple(
+            boundary.segment_index
+            for boundary in (boundaries if follows_video else ())
+            if not boundary.is_keyframe and index - MIN_SEGMENT_COUNT <= boundary.segment_index <= index
+        )
+        return encode_stamp(Stamp(*self._start_part(), self.audio.start_segment(), *details, dependent_indexes))
 
     def _start_part(self) -> tuple[int, int, int, int]:
         """Return the first fields of its stamp."""

@@ -18,8 +18,12 @@ _MIN_SECTION_SIZE = 16  # A PAT with one program, or a PMT without streams.
 _CRC_SIZE = 4
 _MAX_PACKET_COUNT = 8  # A section has at most 1,024 bytes.
 _MAX_SECTION_COUNT = 256  # A PAT section lists at most 253 programs.
+_MAX_USED_VERSION_COUNT = 4  # Of one table, which other origins avoid. It covers both publishers of an origin.
 _STUFFING_BYTE = b"\xff"
 _REVERSED_BYTES = bytes(int(f"{value:08b}"[::-1], 2) for value in range(256))
+
+# By table_id and extension: the latest version numbers, each with the CRC of its section at the source.
+UsedVersions = dict[bytes, dict[int, bytes]]
 
 
 class Section(NamedTuple):
@@ -51,21 +55,28 @@ class TableVersions:
 
     def __init__(self, offset: int = 0) -> None:
         self.offset = offset
+        self.used_versions: UsedVersions = {}  # It is replaced at each change, and never modified.
+        self.peer_versions: UsedVersions = {}  # Of the channel's other origins. A new section avoids them too.
         self._versions: dict[bytes, dict[bytes, int]] = {}  # By table, and by the source's section. Oldest first.
 
     def renumber_section(self, section: bytes) -> bytes:
         key = section[:1] + section[3:5]
         self._versions[key] = versions = self._versions.pop(key, {})
         source_version = section[5] >> 1 & VERSION_COUNT - 1
+        is_changed = section != next(reversed(versions), None)
         if (version := versions.pop(section, None)) is None:
-            version = (source_version + self.offset) % VERSION_COUNT
-            while version in versions.values():
+            version, crc = (source_version + self.offset) % VERSION_COUNT, section[-_CRC_SIZE:]
+            while version in versions.values() or self.peer_versions.get(key, {}).get(version, crc) != crc:
                 version = (version + 1) % VERSION_COUNT
         versions[section] = version
         if len(versions) > VERSION_COUNT // 2:
             del versions[next(iter(versions))]
         if len(self._versions) > _MAX_SECTION_COUNT:
             del self._versions[next(iter(self._versions))]
+        if is_changed:
+            latest_items = list(versions.items())[-_MAX_USED_VERSION_COUNT:]
+            self.used_versions = {each: self.used_versions.get(each, {}) for each in self._versions}
+            self.used_versions[key] = {number: data[-_CRC_SIZE:] for data, number in latest_items}
         if version == source_version:
             return section
         data = section[:5] + bytes([section[5] & 0xC1 | version << 1]) + section[6:-_CRC_SIZE]

@@ -35,6 +35,7 @@ from relaytree.node.ingest.publication import (
     TransportStreamBodyParser,
 )
 from relaytree.node.ingest.stream_meter import InitialDescriptors, StreamMeter
+from relaytree.node.ingest.used_numbers import UsedNumbersExchange
 from relaytree.node.interface import DataPlane, FrameSource
 from relaytree.node.requests import get_unready_reason, resolve_channel
 from relaytree.node.timing import CHECK_INTERVAL_S
@@ -71,6 +72,7 @@ class PublishingService:
         self._programs: dict[str, Program] = {}
         self._initial_descriptors = InitialDescriptors()
         self._table_versions: dict[int, TableVersions] = {}
+        self.used_numbers = UsedNumbersExchange(data_plane.plan, self._programs, self._table_versions)
         self._first_parts: dict[tuple[int, Role], tuple[int, TransportStreamSegmenter]] = {}  # With the body's size.
         self._partial_uploads, self._segment_timer = PartialUploads(), SegmentTimer(data_plane)
         self._poller, self.batch_frames = BodyPoller(data_plane), data_plane.batch_frames
@@ -247,9 +249,11 @@ class PublishingService:
         return segmenter
 
     def _create_segmenter(self, channel: int) -> TransportStreamSegmenter:
-        # The two origins of a channel do not know each other's tables, so they use different version numbers.
         plan, versions = self._data_plane.plan, self._table_versions.setdefault(channel, TableVersions())
-        versions.offset = VERSION_COUNT // 2 if plan.index == plan.directory.channels[channel].backup_origin else 0
+        definition = plan.directory.channels[channel]
+        versions.peer_versions = self.used_numbers.peer_versions[definition.name]
+        # Two origins may get their first tables at the same time, or be unable to reach each other.
+        versions.offset = VERSION_COUNT // 2 if plan.index == definition.backup_origin else 0
         return TransportStreamSegmenter(time.monotonic, versions)
 
     def _list_redundant_inputs(self) -> list[tuple[int, ChannelInput]]:
@@ -287,8 +291,9 @@ class PublishingService:
 
     def _discard_channels(self, stale: StaleIndexes) -> None:
         self.monitor.discard_channels(stale.channels)
-        for channel in stale.channels.keys() & self._inputs.keys():
+        for channel in stale.channels:
             self._table_versions.pop(channel, None)
+        for channel in stale.channels.keys() & self._inputs.keys():
             for role in get_args(Role):
                 self._first_parts.pop((channel, role), None)
             refusal = stale.channels[channel]
