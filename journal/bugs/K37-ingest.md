@@ -19,4 +19,17 @@ of each stream. It showed the same pictures with and without the filter, all of 
 | open GOP, H.265 or MPEG-2 | 0 | 0 |
 | second program, H.264 | 44 to 142 | 0 |
 
-**Tests.** `tests/node/ingest/test_publisher_close.py`, `test_start_points.py`.
+**Third fix.** That attempt measured joins, but a takeover is worse: the decoder has another stream's pictures. ffmpeg 5.1 decoded three splices into an open GOP of 24 pictures for each codec, with equal results.
+
+| codec | wrong pictures | without the leading pictures | with the keyframe marked as BLA |
+| --- | --- | --- | --- |
+| H.265, whose GOPs x265 leaves open by default | 20 | 18 | **0** |
+| MPEG-2 | 2 | 0 | |
+| H.264 | 0 | 0 | |
+
+So a publisher that takes over now changes the NAL unit type of its first H.265 keyframe from CRA to BLA, in place. A failover on virtual time then has no wrong picture, instead of 17.
+A new request is left unchanged, because it may continue the previous one's stream. Removing the leading pictures of MPEG-2 would break the continuity counters of all later packets, and was not built.
+
+**Cost.** If both encoders send the same stream, the leading pictures of that one GOP are skipped.
+
+**Tests.** `tests/node/ingest/test_publisher_close.py`, `test_start_points.py`, and `tests/virtual_time/test_open_gop_takeover.py`.

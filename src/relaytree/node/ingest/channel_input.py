@@ -15,6 +15,7 @@ from relaytree.model.control_messages import REPORT_INTERVAL_S
 from relaytree.model.records import KEYFRAME_FLAG, MAX_FRAME_SIZE_BYTES
 from relaytree.model.refusal import Refusal
 from relaytree.model.sizing import REPLAY_DURATION_S, compute_declared_descriptor
+from relaytree.node.ingest.broken_links import BrokenLinkMarker, create_marker
 from relaytree.node.ingest.hls_numbering import Program, SegmentNumbering
 from relaytree.node.ingest.mpegts import Segment
 from relaytree.node.ingest.mpegts_programs import SILENCE_TIMEOUT_S
@@ -124,6 +125,7 @@ class ChannelInput:
         self._declared_descriptor = compute_declared_descriptor(data_plane.plan.directory.channels[channel])
         self._has_publisher = self._is_flowing = False
         self._was_origin_inactive = False  # Since the latest published frame.
+        self._link_marker: BrokenLinkMarker | None = None  # During the first picture of a takeover.
         self._switchover: SwitchoverTiming | None = None  # Of the latest switchover to this origin.
 
     def is_published(self, publisher: Publisher) -> bool:
@@ -218,9 +220,10 @@ class ChannelInput:
         publisher.is_standing_by, publisher.retained_frames = not frames, []
         if len(frames) > 1:
             publisher.source.takeover_time_s = now_s
-        return next(
-            filter(None, (self._publish_frame(publisher, frame, preceding_bytes, now_s) for frame in frames)), None
-        )
+        for index, frame in enumerate(frames):
+            if refusal := self._publish_frame(publisher, frame, preceding_bytes, now_s, is_takeover=not index):
+                return refusal
+        return None
 
     def schedule_switchover(self, lead_s: float, now_s: float) -> bool:
         """Return whether the predecessor should stop now, which is `lead_s` before this origin can send a frame."""
@@ -290,13 +293,22 @@ class ChannelInput:
         if publisher is self._selected:
             self._continuous_publisher = publisher if is_continuous else None
 
-    def _publish_frame(self, publisher: Publisher, frame: Frame, preceding_bytes: int, now_s: float) -> Refusal | None:
+    def _publish_frame(
+        self, publisher: Publisher, frame: Frame, preceding_bytes: int, now_s: float, is_takeover: bool = False
+    ) -> Refusal | None:
         if publisher is not self._latest_publisher:
             if self._latest_publisher is not None:  # Even if it is silent meanwhile, it must return at a keyframe.
                 self._latest_publisher.is_standing_by = True
-            self._latest_publisher = publisher
+            self._latest_publisher, self._link_marker = publisher, None
         source = publisher.source
         payload, flags, source.arrival_time_s, time_us, timestamp_s = frame
+        if is_takeover:
+            self._link_marker = create_marker(payload) if flags and publisher.is_transport_stream else None
+        if self._link_marker is not None:
+            if is_takeover or (timestamp_s is None and not flags):
+                payload = self._link_marker.convert_payload(payload)
+            else:
+                self._link_marker = None
         if timestamp_s is not None:
             source.decoding_time_s = timestamp_s
             stamp = self._numbering.stamp_picture(publisher, payload, flags != 0, timestamp_s, time_us, preceding_bytes)

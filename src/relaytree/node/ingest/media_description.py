@@ -6,7 +6,7 @@ from collections.abc import Callable
 from typing import NamedTuple
 
 from relaytree.node.ingest.mpegts_packets import PACKET_SIZE, get_payload, read_pid, split_packets
-from relaytree.node.ingest.mpegts_programs import ProgramMap
+from relaytree.node.ingest.mpegts_programs import ProgramMap, Stream
 from relaytree.node.ingest.mpegts_stream_types import StreamKind
 from relaytree.node.ingest.mpegts_tables import TableVersions
 
@@ -118,14 +118,20 @@ _VIDEO_SYNTAXES: dict[int, tuple[re.Pattern[bytes], Callable[[bytes], MediaDescr
 }
 
 
-def describe_keyframe(payload: bytes) -> MediaDescription:
+def read_media_streams(payload: bytes) -> list[Stream]:
     """`payload` begins with the PAT and the PMT."""
-    programs, packets = ProgramMap(TableVersions()), split_packets(payload[:_MAX_HEADER_BYTES])
-    for packet in packets:
+    programs = ProgramMap(TableVersions())
+    for offset in range(0, min(len(payload), _MAX_HEADER_BYTES), PACKET_SIZE):
+        packet = payload[offset : offset + PACKET_SIZE]
         if (table := programs.tables.get(read_pid(packet))) is None:
             break
         programs.add_packet(table, packet, 0.0)
-    streams = programs.media_streams
+    return programs.media_streams
+
+
+def describe_keyframe(payload: bytes) -> MediaDescription:
+    """`payload` begins with the PAT and the PMT."""
+    streams, packets = read_media_streams(payload), split_packets(payload[:_MAX_HEADER_BYTES])
     audio_streams = [(stream.pid, stream.codec) for stream in streams if stream.kind is StreamKind.AUDIO]
     codecs = [_AUDIO_CODECS.get(stream_type, "") for _, stream_type in audio_streams]
     video = MediaDescription("", 0, 0)
