@@ -3,12 +3,15 @@
 import asyncio
 import contextlib
 import math
+from types import SimpleNamespace
 
 import pytest
 
 from relaytree.node.workers import pool
+from relaytree.node.workers.congestion import compute_congested_share
 from relaytree.node.workers.connection import Connection
 from relaytree.node.workers.load import WorkerLoad
+from relaytree.node.workers.worker import _measure_congestion
 from tests.support.edges import LiveEdge, read_frames, serve_live_edge
 from tests.support.waiting import wait_until
 
@@ -70,6 +73,21 @@ async def test_proxy_with_most_streams_causes_no_end_and_no_refusal(loss_marker_
             await collect_shares(edge, 6)
             await read_frames(await edge.subscribe(), 1)
             assert edge.node.data_plane.viewer_count == 93
+
+
+@pytest.mark.parametrize(
+    ("hls_count", "hls_unsent_bytes", "expected_share"), [(150, 0, 0), (32, 0, 0), (31, 0, 1), (150, 1000, 1)]
+)
+def test_hls_sessions_tell_a_lost_proxy_from_a_congested_edge(hls_count, hls_unsent_bytes, expected_share) -> None:
+    def create_connections(count, unsent_bytes):
+        fields = {"format": SimpleNamespace(rate_kbps=300), "is_starting": False}
+        return [
+            SimpleNamespace(id=index, count_congested_bytes=lambda: unsent_bytes, **fields) for index in range(count)
+        ]
+
+    congestion = _measure_congestion(create_connections(40, 1 << 20), create_connections(hls_count, hls_unsent_bytes))
+    hosts = ["127.0.1.1"] * len(congestion.congested_ids)
+    assert compute_congested_share(hosts, [congestion], lambda _host: 40) == expected_share
 
 
 async def test_loss_of_many_addresses_ends_only_congested_streams(loss_marker_path) -> None:

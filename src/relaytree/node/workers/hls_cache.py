@@ -40,6 +40,7 @@ _END_OF_HEADERS = b"\r\n\r\n"
 _RESPONSE_COST_S, _FETCH_COST_S = 0.002, 0.01
 _MAX_REFUSED_CLIENT_COUNT = 32  # For one message.
 _CACHE_DURATION_S = 0.5  # Low-latency players fetch a part within a round trip of each other.
+_ACTIVE_DURATION_S = 7.0  # A player requests a segment at least this often.
 _IDLE_TIMEOUT_S = 120.0
 _IDLE_CHECK_INTERVAL_S = 5.0
 _SLICE_DURATION_S = 0.002
@@ -133,6 +134,11 @@ class HlsCache:
         else:
             self._receive_refusal(command)
         self._schedule_slice()
+
+    def list_active_connections(self, now_s: float) -> list[Connection]:
+        """Return those with a recent request of an admitted session."""
+        min_time_s = now_s - _ACTIVE_DURATION_S
+        return [each.connection for each in self.clients.values() if each.is_detached and each.time_s > min_time_s]
 
     def remove_expired_entries(self, now_s: float) -> None:
         while self._expiries and self._expiries[0][0] <= now_s:

@@ -118,6 +118,8 @@ class Congestion(msgspec.Struct, array_like=True, gc=False):
     stream_count: int = 0
     congested_ids: list[int] = []  # Their live output waits for the network.
     starting_ids: list[int] = []  # Their cached frames have not all been written.
+    hls_count: int = 0  # The connections with a recent request of an HLS session.
+    congested_hls_count: float = 0.0  # Those whose response waits for the network, estimated from a sample.
 
 
 class Report(_Message):

@@ -500,7 +500,7 @@ class WorkerPool:
         congestions, transports = [worker.congestion for worker in self.list_workers()], self._transports
         congested_ids = (connection_id for each in congestions for connection_id in each.congested_ids)
         hosts = [_get_host(transports[connection_id]) for connection_id in congested_ids if connection_id in transports]
-        return compute_congested_share(hosts, sum(each.stream_count for each in congestions), self._count_streams)
+        return compute_congested_share(hosts, congestions, self._count_streams)
 
     def _count_streams(self, host: str) -> int:
         streams = (each for each in self._transports.values() if each.handle_stream_failure is not None)

@@ -186,7 +186,7 @@ class Worker:
 
     def _send_report(self, number: int) -> None:
         streams = list(self._streams.values())
-        congestion = _measure_congestion(streams)
+        congestion = _measure_congestion(streams, self._hls.list_active_connections(time.monotonic()))
         blocked_streams = [stream for stream in streams if stream.is_blocked]
         live_share = 1 - len(blocked_streams) / max(len(streams), 1)
         for stream in streams:
@@ -243,12 +243,20 @@ class Worker:
             self._send_events(events)
 
 
-def _measure_congestion(streams: list[Connection]) -> messages.Congestion:
-    samples = random.sample(streams, _SAMPLED_SOCKET_COUNT) if len(streams) > _SAMPLED_SOCKET_COUNT else streams
+def _sample_connections(connections: list[Connection]) -> list[Connection]:
+    return (
+        random.sample(connections, _SAMPLED_SOCKET_COUNT) if len(connections) > _SAMPLED_SOCKET_COUNT else connections
+    )
+
+
+def _measure_congestion(streams: list[Connection], hls_connections: list[Connection]) -> messages.Congestion:
+    samples, hls_samples = _sample_connections(streams), _sample_connections(hls_connections)
     congested_ids = [stream.id for stream in samples if _is_congested(stream)]
     if len(congested_ids) > _MAX_CONGESTED_SAMPLE_COUNT and samples is not streams:
         samples, congested_ids = streams, [stream.id for stream in streams if _is_congested(stream)]
-    return messages.Congestion(len(streams), congested_ids, [stream.id for stream in samples if stream.is_starting])
+    starting_ids, hls_count = [stream.id for stream in samples if stream.is_starting], len(hls_connections)
+    hls_share = sum(each.count_congested_bytes() > 0 for each in hls_samples) / max(len(hls_samples), 1)
+    return messages.Congestion(len(streams), congested_ids, starting_ids, hls_count, hls_share * hls_count)
 
 
 def _is_congested(stream: Connection) -> bool:

@@ -101,6 +101,11 @@ async def serve_edge(payloads, worker_count=0, certificate=None, client_context=
             publisher.cancel()
 
 
+async def test_worker_reports_the_connection_of_a_session_for_the_congested_share(payloads):
+    async with serve_edge(payloads) as edge:
+        await wait_until(lambda: any(worker.congestion.hls_count for worker in edge.node.pool.list_workers()))
+
+
 async def test_query_with_a_slash_keeps_its_directives(payloads):
     async with serve_edge(payloads) as edge:
         url = f"{edge.url}?referrer=a/b&_HLS_msn={10**11}"
