@@ -21,8 +21,20 @@ hls.js survived all stops with both. The first attempt would also need a mark fo
 With GOPs of 2 s, Chromium's player played clips of 3.2, 4.4, 5.0 and 5.6 s. With clips of 2.6 s, whose playlist alternates between a segment and a gap, it failed before its first picture.
 The guess was that it started at a gap. A first playlist that starts it at a segment changed nothing: 5 of 5 starts failed either way. Listing the short segments [stops it too](HS7-publication-never-ends.md).
 
-**Test.** The expected failure in `tests/end_to_end/test_hls_playout.py`.
+A second attempt varied the entry of the short segment. As a gap, it failed with a duration of 0.001 s, 0.6 s, 1.2 s and 2 s. With its media, these are the pictures of single runs of 36 s:
+
+| clip, and the pause after it | today's gap | media, true duration | media, 1.2 s |
+| --- | --- | --- | --- |
+| 2.2 s, none | | 788 | 148, then a freeze |
+| 2.6 s, none | 0 | 794 | 779 |
+| 4.4 s, none | 688 | 846 | |
+| 2.6 s, 0.7 s | | 0 | |
+| 4.4 s, 0.7 s | 605 | 49, then an error | |
+
+The true duration is best without a pause, but stops a playout with pauses that plays today. So it was not kept. A rule by the length of the pause would need runs with many start times.
+
+**Test.** The expected failure in `tests/node/output/hls/test_segments.py`. It replaces one with a browser, which was not strict.
 
 ## U5: a successor's slow clock
 
-Not attempted in code. The numbers must stay below 2^31, so they have no room for an epoch, and the planners' clocks differ too. The [other options](../hls-numbering.md) need the predecessor.
+The origins now [report their numbers to each other](U5-PV1-origins-repeat-numbers.md).

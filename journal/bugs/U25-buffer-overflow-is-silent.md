@@ -14,4 +14,10 @@ Like any damage before the origin, the loss gives no gap marker.
 
 [XD1](XD1-second-sender-counts-as-overflow.md) has since replaced the measurement.
 
+**Attempt.** A prototype outside the product spread one port over several sockets with `SO_REUSEPORT` and a random filter, and sorted the datagrams by `SO_TIMESTAMPNS`.
+Of a burst of 760 datagrams (1 MB) with the default limit, one socket kept 184, four kept 722, and eight kept all, in the right order. It was not added. Each poll would read eight sockets
+for every channel, twice to know that no earlier datagram is still arriving. The order would depend on the wall clock, another process of the user could share the port, and multicast would gain nothing.
+
+A gap marker was rejected too. The kernel's count does not tell which picture is damaged, and HLS would omit every GOP whose keyframe overflows.
+
 **Test.** `tests/node/ingest/listeners/test_udp.py`

@@ -13,6 +13,7 @@ import pytest
 
 from relaytree.client import Client
 from relaytree.model.records import RecordKind
+from relaytree.testbed.faults.targets import find_planner
 from relaytree.testbed.history.manifest import LoadSettings
 from tests.support.cluster import assert_passed
 from tests.support.hls import sources
@@ -27,6 +28,7 @@ from tests.support.hls.clients import (
     parse_playlist,
 )
 from tests.support.virtual_time import simulate_scenario
+from tests.support.waiting import wait_until
 
 pytestmark = pytest.mark.skipif(shutil.which("ffmpeg") is None, reason="ffmpeg is not installed")
 
@@ -280,6 +282,28 @@ def test_second_edge_offers_a_script_only_the_parts_after_those_of_the_first(tmp
     assert not resumed[count].independent and not any(part.gap for part in later)
 
 
+async def resume_during_transfer(session, clip_path):
+    session.publish(clip_path)
+    await asyncio.sleep(WARM_UP_S)
+    async with aiohttp.ClientSession(headers={"Origin": "null"}) as http:
+        first_url, second_url = await open_session(http, sources.get_index_url(session.cluster, "edge-1", "news"))
+    playlist = parse_playlist((await fetch(session.http, first_url))[1].decode())
+    *fetched_parts, lost_part = playlist.segments[-1].parts
+    for part in fetched_parts:
+        await fetch(session.http, urljoin(first_url, part.uri))
+    await session.injector.apply_fault("kill", "node:edge-1")
+    (report,) = playlist.rendition_reports
+    _, text = await fetch(session.http, f"{second_url}&_HLS_msn={report.last_msn}&_HLS_part={report.last_part}")
+    return lost_part.uri, text.decode()
+
+
+@pytest.mark.xfail(reason="U24", strict=True, raises=AssertionError)
+def test_second_edge_offers_a_script_the_part_whose_transfer_has_failed(tmp_path, clip_path):
+    lost_uri, text = simulate(tmp_path, 12, resume_during_transfer, clip_path)
+    parts = {part.uri: part for segment in parse_playlist(text).segments for part in segment.parts}
+    assert not parts[lost_uri].gap
+
+
 async def watch_hevc(session, clip_path):
     session.publish(clip_path)
     await asyncio.sleep(WARM_UP_S)
@@ -464,11 +488,36 @@ def test_ffmpeg_has_all_listed_segments_of_a_cold_edge_within_2_s(tmp_path, inte
     assert max(durations_s) < 2, durations_s
 
 
-@pytest.mark.xfail(reason="U4", strict=True, raises=AssertionError)
-def test_cold_edge_starts_a_session_within_2_s_in_the_middle_of_a_gop_of_10_s(tmp_path):
+@pytest.mark.parametrize(("warm_up_s", "declared_interval_s"), [(35, 10), (34.5, 10), (38, 10), (37, 2)])
+def test_cold_edge_starts_a_session_within_2_s_in_the_middle_of_a_gop_of_10_s(tmp_path, warm_up_s, declared_interval_s):
     clip_path = sources.encode_clip(tmp_path / "clip.ts", 50, f"{sources.VIDEO_OPTIONS} -g 250")
-    durations_s = simulate(tmp_path, 5, time_first_answers, clip_path, 35, keyframe_interval_s=10)
+    durations_s = simulate(
+        tmp_path, 5, time_first_answers, clip_path, warm_up_s, keyframe_interval_s=declared_interval_s
+    )
     assert max(durations_s) < 2, durations_s
+
+
+async def join_during_drain(session, clip_path):
+    async def request_status(edge, delay_s):
+        await asyncio.sleep(delay_s)
+        url = sources.get_index_url(session.cluster, edge, "news")
+        async with session.http.get(url) as response:
+            return response.status
+
+    session.publish(clip_path, origin="origin-2")
+    await asyncio.sleep(10)
+    session.publish(clip_path)
+    await asyncio.sleep(23.5)
+    leader_url = session.cluster.urls[await wait_until(partial(find_planner, session.cluster, "leader"))]
+    async with session.cluster.session.put(f"{leader_url}/v1/drains/node:origin-2") as response:
+        assert response.ok, await response.text()
+    requests = (request_status(sources.EDGES[index % 3], index / 4) for index in range(24))
+    return await asyncio.gather(*requests)
+
+
+def test_drain_refuses_no_session_that_starts_inside_a_gop_of_10_s(tmp_path):
+    clip_path = sources.encode_clip(tmp_path / "clip.ts", 60, f"{sources.VIDEO_OPTIONS} -g 250")
+    assert set(simulate(tmp_path, 5, join_during_drain, clip_path, keyframe_interval_s=10)) == {200}
 
 
 async def stop_one_encoder(session, clip_path):

@@ -6,6 +6,7 @@ from msgspec.structs import replace
 from relaytree.node.core.streams.viewer import Viewer
 from relaytree.node.output.subscriptions import PLAYER_KEYFRAME_TIMEOUT_S
 from relaytree.node.timing import ADMISSION_TIMEOUT_S
+from tests.node.core.test_origin_changes import EDGES, ORIGINS, TwoOriginOverlay
 from tests.support.forwarding.checks import RecordingSink
 from tests.support.forwarding.overlay import DEFAULT_CHANNEL, Overlay
 
@@ -42,6 +43,35 @@ def test_resume_across_a_step_of_the_origin_clock_loses_no_frame(step_s):
     sink = overlay.add_viewer(2, after_sequence=sequence)
     overlay.network.run_for(2)
     assert (sink.refusal, sink.gaps) == (None, [])
+
+
+@pytest.mark.parametrize("seed", range(4))
+def test_switchover_refuses_no_player_that_waits_for_a_keyframe(seed):
+    overlay = TwoOriginOverlay(seed)
+    overlay.network.run_for(0.5)
+    sinks = [RecordingSink(overlay.network.get_time_s, overlay.published[0]) for _ in EDGES]
+    for edge, sink in zip(EDGES, sinks, strict=True):
+        overlay.get_process(edge).get_feed(0).add_viewer(Viewer(sink, 1, None, PLAYER_KEYFRAME_TIMEOUT_S))
+    overlay.network.run_for(2)
+    origin = overlay.get_process(ORIGINS[0]).core
+    origin.report_input(0, origin.plan.get_descriptor(0), is_flowing=True)
+    overlay.draw_adoption_delay_s = lambda _node: overlay.generator.uniform(0, 0.15)
+    overlay.begin_switchover(ORIGINS[1])
+    overlay.network.run_for(0.2)
+    overlay.complete_switchover(overlay.request_stop())
+    overlay.network.run_for(2.5)
+    assert [sink.refusal for sink in sinks] == [None] * len(sinks)
+
+
+def test_player_that_waits_for_a_keyframe_is_refused_within_2_s_of_an_outage():
+    overlay = create_overlay()
+    sink = RecordingSink(overlay.network.get_time_s, overlay.published[0])
+    overlay.get_process(2).get_feed(0).add_viewer(Viewer(sink, 1, None, PLAYER_KEYFRAME_TIMEOUT_S))
+    overlay.network.run_for(3)
+    assert (sink.refusal, sink.frame_count) == (None, 0)
+    overlay.network.pause_process(0, 5)
+    overlay.network.run_for(1.8)
+    assert sink.refusal.reason == "unreachable"
 
 
 @pytest.mark.xfail(reason="V11", strict=True, raises=AssertionError)

@@ -140,6 +140,7 @@ class SubscriptionService:
         sink = (RecordResponse if request.is_head else _SINK_TYPES[request.resource])(protocol.transport, self.counters)
         viewer = Viewer(sink, *parameters, is_steered=steering is not None)
         viewer.accepts_gap = not isinstance(sink, TransportStreamResponse)
+        viewer.can_start_live = request.resource == SESSION_RESOURCE
         try:
             return await self._serve_viewer(request, protocol, channel, viewer, steering, handle_admission)
         except HttpError as error:

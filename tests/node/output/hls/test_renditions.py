@@ -4,6 +4,9 @@ import shutil
 
 import pytest
 
+from relaytree.node.core.buffers.segment_history import SegmentHistory, take_section
+from relaytree.node.interface import HistoryOutline
+from relaytree.node.output.hls.packager import Packager
 from relaytree.node.output.hls.playlists import render_multivariant_playlist
 from relaytree.node.stamps import split_frame
 from tests.support.hls import sources
@@ -81,21 +84,37 @@ def test_audio_only_rendition_stays_aligned_with_video_that_joins_later(clips, v
     assert max(map(abs, offsets_us)) < 400_000, offsets_us
 
 
-@pytest.mark.xfail(reason="XG2", strict=True, raises=AssertionError)
-def test_ffmpeg_starts_audio_only_rendition_at_the_same_segment_as_video_with_split_gops(tmp_path, clips):
+def create_cold_packager(frames):
+    """It gets the last frame, and the others from the origin's history."""
+    history, packager = SegmentHistory(), Packager(lambda: None, list, lambda _sequence: None)
+    for sequence, frame in enumerate(frames, 1):
+        history.add_frame(sequence, frame)
+    data = bytearray(history.encode_history(len(frames)))
+    packager.write_frame(frames[-1])
+    packager.add_outline(HistoryOutline(*take_section(data)))
+    while (section := take_section(data)) is not None:
+        packager.add_segment_frames(section[0])
+    return packager
+
+
+@pytest.mark.parametrize("create_edge", [create_warm_packager, create_cold_packager])
+@pytest.mark.parametrize(("end_time_s", "audio_lag_s"), [(35, 0), (35, -0.5), (35, 0.5), (40, -0.5), (40, 0.5)])
+def test_ffmpeg_starts_audio_only_rendition_at_the_same_segment_as_video_with_split_gops(
+    tmp_path, clips, create_edge, end_time_s, audio_lag_s
+):
     options = f"{VIDEO_OPTIONS} -g 250 -c:a aac"
     video_frames = sources.split_clip(sources.encode_clip(tmp_path / "clip.ts", 40, options, "64x64"))
     events = [
-        (frame.decoding_time_s, channel, frame)
+        (frame.decoding_time_s + channel * audio_lag_s, channel, frame)
         for channel, frames in enumerate((video_frames, clips[1]))
         for frame in frames
-        if frame.decoding_time_s is not None and frame.decoding_time_s < 35
+        if frame.decoding_time_s is not None and frame.decoding_time_s < end_time_s
     ]
     origin = Origin(keyframe_interval_s=10)
     for time_s, channel, frame in sorted(events, key=lambda event: event[:2]):
-        origin.publish(Picture(time_s, frame.is_keyframe), time_s, channel, payload=frame.payload)
+        origin.publish(Picture(frame.decoding_time_s, frame.is_keyframe), time_s, channel, payload=frame.payload)
     video, audio = (
-        parse_playlist(read_resource(create_warm_packager(frames), "segments.m3u8").decode()).segments
+        parse_playlist(read_resource(create_edge(frames), "segments.m3u8").decode()).segments
         for frames in origin.frames
     )
     assert video[-3].uri == audio[-3].uri

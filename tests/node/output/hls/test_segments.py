@@ -7,6 +7,7 @@ import pytest
 
 from relaytree.model.records import KEYFRAME_FLAG
 from relaytree.node.core.buffers.segment_history import SegmentHistory, take_section
+from relaytree.node.ingest.hls_numbering import Program
 from relaytree.node.interface import RECORD_OFFSET, HistoryOutline
 from relaytree.node.output.hls import window
 from relaytree.node.output.hls.packager import Packager
@@ -16,6 +17,7 @@ from relaytree.node.workers.hls_messages import NO_POSITION
 from relaytree.runtime.http import HttpError
 from tests.support.hls.clients import check_recordings, parse_playlist
 from tests.support.hls.packaging import (
+    START_TIME_S,
     TABLES,
     WRAP_S,
     Origin,
@@ -126,6 +128,18 @@ def test_playlist_for_one_edge_has_a_discontinuity_after_each_gap():
     assert [len(list(group)) for _, group in itertools.groupby(check_recordings(recording).values())] == [6, 6, 8]
     assert not any("PART" in text for _, text in recording.playlists)
     assert len(collect_segments(recording)) == 16
+
+
+@pytest.mark.parametrize(("first_lost_indexes", "expected_count"), [((), 2), ((260,), 3)])
+def test_playlist_for_one_edge_has_a_discontinuity_after_a_loss_that_is_longer_than_a_playlist(
+    first_lost_indexes, expected_count
+):
+    frames = Origin().publish_all(list_pictures(41))
+    recording = record_edge(frames, {*first_lost_indexes, *range(470, 800)}, "segments.m3u8")
+    assert len(set(check_recordings(recording).values())) == expected_count
+    segments = collect_segments(recording)
+    first_index = int(segments[0].uri.removesuffix(".ts"))
+    assert next(segment for segment in segments if segment.uri == f"{first_index + 16}.ts").discontinuity
 
 
 def read_first_timestamps(recording, frames_start_s):
@@ -338,6 +352,17 @@ def test_warm_edge_starts_sessions_throughout_a_change_of_origin(hole_s, is_cont
             assert len(list_media_names(playlist)) >= 3 and (playlist.media_sequence > 10**9) == (index >= 150)
 
 
+@pytest.mark.xfail(reason="LE1", strict=True, raises=AssertionError)
+def test_playout_of_clips_that_end_inside_their_second_gop_has_no_gap_for_chromium():
+    """Chromium's player fails before its first picture if every second segment is a gap."""
+    origin = Origin()
+    for _ in range(5):
+        origin.publishers[0] = object()
+        origin.publish_all(list_pictures(2.6))
+    _, text = record_edge(origin.frames[0], playlist_name="segments.m3u8").playlists[-1]
+    assert text.count("#EXT-X-GAP") == 0
+
+
 @pytest.mark.parametrize(("stop_s", "is_gap"), [(1.5, False), (4, True)])
 def test_segment_whose_audio_outlasts_its_video_is_a_gap_for_chromium(stop_s, is_gap):
     pictures = list_pictures(8) + [Picture(None, False)] * round(25 * stop_s) + list_pictures(3, start_s=9.4 + stop_s)
@@ -355,10 +380,17 @@ def test_origin_that_takes_over_within_its_predecessors_first_gop_repeats_no_num
     assert second.segment_index > first.segment_index and second.discontinuity_index > first.discontinuity_index
 
 
-@pytest.mark.xfail(reason="U5", strict=True, raises=AssertionError)
-def test_successor_with_a_slow_clock_repeats_no_number():
+@pytest.mark.parametrize(
+    "report_time_s",
+    [0, 7, pytest.param(None, marks=pytest.mark.xfail(reason="U5", strict=True, raises=AssertionError))],
+)
+def test_successor_with_a_slow_clock_repeats_no_number(report_time_s):
     origin, successor = Origin(), Origin()
     origin.publish_all(list_pictures(8))
+    if report_time_s is not None:
+        segment_index = split_frame(origin.frames[0][0])[1].segment_index + report_time_s // 2
+        program = successor.programs["sport"] = Program()
+        program.record_peer_index(segment_index, 10**6 * (START_TIME_S + report_time_s - 7))
     for index, picture in enumerate(list_pictures(8)):
         successor.publish(picture, 8 + index / 25 - 7)  # Its clock is 7 s behind.
     assert (

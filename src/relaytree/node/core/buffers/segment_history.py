@@ -19,8 +19,10 @@ _SECTION_HEADER = struct.Struct("!II")  # The size of its frames, and `HistoryOu
 
 @dataclass(slots=True)
 class _Segment:
+    index: int
     first_sequence: int
     is_independent: bool
+    is_start_point: bool  # It is independent, and so is the video's segment if the channel is an audio-only rendition.
     frames: list[Buffer] = field(default_factory=list)
 
 
@@ -55,7 +57,7 @@ class SegmentHistory:
         segments = [
             segment for segment in self._segments if segment.first_sequence <= end_sequence <= self._next_sequence
         ]
-        starts = (index for index, segment in enumerate(segments[:-MIN_SEGMENT_COUNT]) if segment.is_independent)
+        starts = (index for index, segment in enumerate(segments[:-MIN_SEGMENT_COUNT]) if segment.is_start_point)
         segments = segments[max(starts, default=0) :]
         complete_segments = segments[:-1]
         outline: list[Buffer] = [_remove_media(frame) for segment in complete_segments for frame in segment.frames]
@@ -77,14 +79,17 @@ class SegmentHistory:
             return
         if sequence != self._next_sequence:
             self.clear()
-        segments = self._segments
-        segments.append(_Segment(sequence, bool(frame[RECORD_OFFSET + 1] & KEYFRAME_FLAG)))
+        segments, is_keyframe = self._segments, bool(frame[RECORD_OFFSET + 1] & KEYFRAME_FLAG)
+        segments.append(_Segment(stamp.segment_index, sequence, is_keyframe, is_keyframe))
+        for segment in segments if stamp.dependent_indexes else ():
+            segment.is_start_point &= segment.index not in stamp.dependent_indexes
         starts = [index for index, segment in enumerate(segments) if segment.is_independent]
         starts = [index for index in starts if index >= len(segments) - _MAX_SEGMENT_COUNT]
         if not starts:
             self.clear()
             return
-        early_starts = (index for index in starts if index <= len(segments) - _RETAINED_SEGMENT_COUNT)
+        max_index = len(segments) - _RETAINED_SEGMENT_COUNT
+        early_starts = (index for index in starts if index <= max_index and segments[index].is_start_point)
         for _ in range(max(early_starts, default=starts[0])):
             self._size_bytes -= sum(map(len, segments.popleft().frames))
         self._next_sequence = sequence

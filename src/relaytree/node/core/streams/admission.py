@@ -55,6 +55,7 @@ class Admission:
         self._frame_interval_s = 0.0  # The median of the buffered or announced frames, or 0 if there are too few.
         self._jitter_share = 1.0  # The relative error of that interval.
         self._starved_sequence = -1  # The newest frame that a refused replay has waited for.
+        self._live_time_s = -math.inf  # `PathProgress.live_time_s`, when a viewer last waited for a live channel.
 
     @property
     def _definition(self) -> Channel:
@@ -73,7 +74,9 @@ class Admission:
             return []
         contiguous_sequence = self._data_plane.find_contiguous_start(self._channel, self.last_sequence)
         is_idle = live_sequence == self.last_sequence + 1
-        is_live, starts = self._is_live(now_s) and (is_idle or not self._is_newest_frame_demoted()), []
+        if is_live := self._is_live(now_s):
+            self._live_time_s = self._progress.live_time_s
+        is_live, starts = is_live and (is_idle or not self._is_newest_frame_demoted()), []
         # A keepalive does not show the age of a frame that waits.
         is_live &= not (is_idle and self._data_plane.is_catching_up(self._channel))
         if live_sequence is None:  # A stream would begin late, and the next data shows whether the path still works.
@@ -122,6 +125,9 @@ class Admission:
         if is_awaiting_frame and self._progress.is_fresh(now_s) and self._data_plane.is_catching_up(self._channel):
             return self.describe_lateness("capacity", now_s - request_time_s)
         timeout_s = viewer.keyframe_timeout_s if viewer.after_sequence is None else ADMISSION_TIMEOUT_S
+        # A long wait for a keyframe outlasts an interruption that ends no stream either, such as a switchover.
+        if timeout_s and now_s < min(request_time_s + timeout_s, self._live_time_s + ADMISSION_TIMEOUT_S):
+            return None
         if timeout_s is None or not self._is_live(now_s):
             return self._data_plane.get_loss_cause(self._channel) or self._describe_outage(ADMISSION_TIMEOUT_S, now_s)
         if now_s < request_time_s + timeout_s:
@@ -188,7 +194,9 @@ class Admission:
         if viewer.keyframe_timeout_s is None:
             return live_sequence
         keyframe = self._data_plane.get_keyframe_sequence(self._channel)
-        return keyframe if keyframe is not None and self.ended_sequence < keyframe <= self.last_sequence else None
+        if keyframe is not None and self.ended_sequence < keyframe <= self.last_sequence:
+            return keyframe
+        return live_sequence if viewer.can_start_live else None
 
     def _request_retained_frames(self, viewer: Viewer, contiguous_sequence: int, now_s: float) -> bool:
         """Return whether a resume from before a change of the origin waits for frames that another node has."""

@@ -97,6 +97,7 @@ class Viewer:
     keyframe_timeout_s: float | None = None
     is_steered: bool = False
     accepts_gap: bool = True  # Otherwise an expired `after_sequence` is dropped, and the stream starts at a keyframe.
+    can_start_live: bool = False  # Without a buffered keyframe it waits for none, because it requests a history.
     request_time_s: float = field(default=0.0, init=False)
     arrival_time_s: float = field(default=0.0, init=False)  # At this edge's feed; after any redirects.
     # Set once a frame above `after_sequence` has expired. If that was after the request, the viewer is refused.

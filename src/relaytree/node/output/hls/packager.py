@@ -9,7 +9,7 @@ from urllib.parse import parse_qsl
 import structlog
 
 from relaytree.model.errors import InputError
-from relaytree.model.records import LatePayload
+from relaytree.model.records import KEYFRAME_FLAG, LatePayload
 from relaytree.model.refusal import Refusal
 from relaytree.node.core.streams.ordering import Gap
 from relaytree.node.core.wire import FRAME_ROUTING_HEADER
@@ -140,6 +140,12 @@ class Packager:
     @property
     def target_duration_s(self) -> int | None:
         return windows[0].target_duration_s if (windows := self._list_windows()) else None
+
+    @property
+    def has_joined_inside_gop(self) -> bool:
+        """Whether it has nothing to serve, and the frames that wait for the outline begin without a keyframe."""
+        frame = self._early_frames[0] if self._early_frames and not self._former_windows else None
+        return frame is not None and not frame[RECORD_OFFSET + 1] & KEYFRAME_FLAG
 
     @property
     def is_startable(self) -> bool:
@@ -441,6 +447,8 @@ class Packager:
                 self._is_former_live = is_recent and window.count_arrived_segments() >= MIN_SEGMENT_COUNT
                 self._former_windows += [window] * bool(window.segments[0].parts)
             self._window = SegmentWindow(frame, payload, stamp) if can_start_window(frame, stamp) else None
+            if self._window is not None and self._former_windows:
+                self._window.follow_window(self._former_windows[-1])
         if self._former_windows:
             self._remove_former_windows()
         self.renditions = stamp.renditions or self.renditions

@@ -150,17 +150,18 @@ def _list_complete_segments(window: SegmentWindow, playlist_format: PlaylistForm
 def find_start_view(window: SegmentWindow, playlist_format: PlaylistFormat) -> PlaylistView:
     """Return the view with which a player that has no media starts at a keyframe, although GOPs are split.
 
-    ffmpeg and Chromium's player start with the third segment from the end, and ignore EXT-X-START.
+    ffmpeg and Chromium's player start with the third segment from the end, and ignore EXT-X-START. ffmpeg moves a
+    rendition that starts one segment before another, so audio-only renditions start where their video does.
     """
     if not (playlist_format.is_local or playlist_format.is_for_script):
         return COMMON_VIEW
-    if not any(segment.is_dependent for segment in window.list_segments()):
+    if not any(segment.is_dependent or segment.has_dependent_video for segment in window.list_segments()):
         return COMMON_VIEW
     segments = _list_complete_segments(window, playlist_format)
     if playlist_format.is_local:
         for index in range(len(segments) - MIN_SEGMENT_COUNT, -1, -1):
             media = (segment for segment in segments[index:] if not _is_gap(window, segment, playlist_format))
-            if next(media, segments[index]).is_independent:
+            if (first_segment := next(media, segments[index])).is_independent and not first_segment.has_dependent_video:
                 is_common = index == len(segments) - MIN_SEGMENT_COUNT
                 return (
                     COMMON_VIEW if is_common else PlaylistView(last_index=segments[index + MIN_SEGMENT_COUNT - 1].index)

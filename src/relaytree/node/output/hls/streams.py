@@ -17,7 +17,7 @@ from relaytree.node.output.hls.packager import STALE_PLAYLIST_DURATION_S, Packag
 from relaytree.node.output.hls.part_subscriptions import Answer, PartSubscriptions, SendResource
 from relaytree.node.output.hls.playlists import PlaylistFormat
 from relaytree.node.output.subscriptions import PLAYER_KEYFRAME_TIMEOUT_S
-from relaytree.node.stamps import compute_history_timeout_s
+from relaytree.node.stamps import compute_history_timeout_s, select_target_duration_s
 from relaytree.node.timing import ADMISSION_TIMEOUT_S
 from relaytree.node.workers.handle import WorkerHandle
 from relaytree.node.workers.hls_messages import ResourceKey
@@ -54,6 +54,7 @@ class HlsStream:
         self._data_plane, self._channel, self._feed = data_plane, channel, feed
         self._name = data_plane.plan.directory.channels[channel].name
         self._history_time_s = self._history_deadline_s = math.inf  # Of its request, and of its last block.
+        self._outline_deadline_s = math.inf
         self._viewer: Viewer | None = None
         self._waiting_requests: list[_WaitingRequest] = []  # By deadline.
         self._send_resource = send_resource
@@ -99,7 +100,7 @@ class HlsStream:
     def check_deadlines(self, now_s: float) -> None:
         if self.packager.failure is None and not self._feed.is_publisher_absent:
             self._live_time_s = now_s
-        if now_s >= self._history_time_s + _OUTLINE_TIMEOUT_S:
+        if now_s >= self._outline_deadline_s:
             self.packager.add_outline(HistoryOutline([], 0))
         self.packager.is_history_late = now_s >= self._history_time_s + _START_TIMEOUT_S
         if now_s >= self._history_deadline_s:
@@ -125,12 +126,16 @@ class HlsStream:
         packager, self.packager.is_open = self.packager, True
         self._viewer = Viewer(packager, self.session_count, packager.find_last_sequence(), PLAYER_KEYFRAME_TIMEOUT_S)
         self._viewer.accepts_gap = False  # After a gap, the frames before the next keyframe would be useless.
+        self._viewer.can_start_live = packager.target_duration_s is None  # Only a new window gets a history.
         self._feed.add_viewer(self._viewer)
 
     def _request_history(self, end_sequence: int) -> None:
         self._history_time_s = time.monotonic()
         definition = self._data_plane.plan.directory.channels[self._channel]
         self._history_deadline_s = self._history_time_s + compute_history_timeout_s(definition.keyframe_interval_s)
+        self._outline_deadline_s = self._history_time_s + _OUTLINE_TIMEOUT_S
+        if self.packager.has_joined_inside_gop:  # The outline also has the media of the open segment.
+            self._outline_deadline_s += select_target_duration_s(definition.keyframe_interval_s)
         self._data_plane.request_history(self._channel, end_sequence, self.packager)
         self._changed.set()
 

@@ -56,6 +56,7 @@ class Segment:
     is_interrupted: bool = False  # Its end became known only after an outage, or the same origin continued at once.
     is_end_recent: bool = False  # Its publication has just ended, so `is_interrupted` may still become True.
     has_long_hole: bool = False  # Other streams have continued for over `_MAX_HOLE_US` after its last picture.
+    has_dependent_video: bool = False  # It is audio-only, and its program's video begins it without a keyframe.
     is_pending: bool = False  # Its parts are from an outline, and lack their media.
     keyframe_start: bytes = b""  # Of the latest keyframe that began a segment.
     audio: AudioTrack = NO_AUDIO_TRACK
@@ -128,6 +129,12 @@ class SegmentWindow:
         segment = self.segments[-1] if self.segments[-1].parts or len(self.segments) == 1 else self.segments[-2]
         return segment.index, max(len(segment.parts) - 1, 0)
 
+    def follow_window(self, former: "SegmentWindow") -> None:
+        """Call this on a new window. The hole after `former` is a loss, unless the origin has marked it."""
+        segment = self.segments[0]
+        segment.follows_loss = not segment.is_discontinuity
+        segment.loss_count = former.segments[-1].loss_count + segment.follows_loss
+
     def get_segment(self, index: int) -> Segment | None:
         offset = index - self.segments[0].index
         return self.segments[offset] if 0 <= offset < len(self.segments) else None
@@ -147,12 +154,18 @@ class SegmentWindow:
         return sum(segment.duration_us for segment in self.segments if segment.index >= self._publication_start_index)
 
     def count_arrived_segments(self) -> int:
-        """Return the number of complete listed segments after the last pending one."""
-        return self.position[0] - max(self.first_listed_index, self.pending_index + 1)
+        """Return the number of complete listed segments that can be decoded without a pending one."""
+        return max(self.position[0] - self._find_first_arrived_index(), 0)
 
     def omit_pending_segments(self) -> None:
         """Begin the playlist after them. A player that has an earlier playlist can still get them."""
-        self.first_listed_index = max(self.first_listed_index, self.pending_index + 1)
+        self.first_listed_index = self._find_first_arrived_index()
+
+    def _find_first_arrived_index(self) -> int:
+        index = self.pending_index + 1
+        while (segment := self.get_segment(index)) is not None and segment.is_dependent:
+            index += 1
+        return max(self.first_listed_index, index)
 
     def measure_silence_s(self, frame: Buffer) -> float:
         """Return the time from the latest stamped frame until `frame`, at the origin."""
@@ -317,6 +330,8 @@ class SegmentWindow:
             )
         self.segments.append(segment)
         self.has_other_renditions = len(stamp.renditions) > 1
+        for earlier_segment in filter(None, map(self.get_segment, stamp.dependent_indexes)):
+            earlier_segment.has_dependent_video = True
         if is_keyframe:
             segment.keyframe_start = bytes(payload[:KEYFRAME_START_BYTES])
             self._start_part(frame, payload)
