@@ -18,7 +18,8 @@ MPEG2_OPTIONS = "-c:v mpeg2video -g 48 -bf 2 -sc_threshold 1000000000 -b:v 200k"
 
 
 def decode_picture_hashes(data):
-    command = *sources.FFMPEG, *"-threads 1 -i - -map 0:v -vsync passthrough -f framemd5 -".split()
+    options = "-threads 1 -i - -map 0:v -vsync passthrough -f framemd5 -"
+    command = *sources.FFMPEG, *options.split()
     lines = subprocess.run(command, input=data, capture_output=True, check=True).stdout.splitlines()
     return [line.split()[-1] for line in lines if not line.startswith(b"#")]
 
