@@ -80,3 +80,21 @@ async def test_removed_trunk_is_billed_until_its_term_ends(deployment: Deploymen
     assert bill["origin"] + bill["trunk"] == pytest.approx(20 * 1 + 20 * 2)
     assert await fetch_lease_ends() == end_times_s
     assert (await operator.fetch_json("apply", trunks_path.parent, "--dry-run"))["changes"] == []
+
+
+async def test_removal_of_a_trunk_with_a_running_term_ends_its_drain(deployment: Deployment) -> None:
+    operator, trunks_path = deployment.operator, deployment.directory / "scenario" / "trunks.csv"
+
+    async def has_both_leases():
+        return len((await operator.fetch_json("status"))["leases"]) == 2
+
+    trunks_path.write_text(LEASED_TRUNKS)
+    await operator.run_command("apply", trunks_path.parent)
+    async with publish_at_rate(deployment, "news", 1000), record_stream(deployment, "news"):
+        await wait_until(has_both_leases, TIMEOUT_S)
+    trunks_path.write_text(f"{LEASED_TRUNKS}studio,far,5,20,50,,\n")
+    await operator.run_command("apply", trunks_path.parent)
+    await operator.run_command("drain", "trunk:hub/far")
+    trunks_path.write_text(trunks_path.read_text().replace("hub,far,5,2,50,20 40,86400\n", ""))
+    await operator.run_command("apply", trunks_path.parent)
+    assert (await has_both_leases(), (await operator.fetch_json("status"))["drained_trunks"]) == (True, [])

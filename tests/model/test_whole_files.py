@@ -110,6 +110,13 @@ def test_row_above_the_header_is_refused_although_it_omits_optional_columns(tmp_
         read_scenario(tmp_path)
 
 
+@pytest.mark.parametrize("header", ["Backup origin (optional)", "Priority [0-9]", "program(name)"])
+def test_optional_column_with_a_note_in_brackets_is_refused(tmp_path, header):
+    write_files(tmp_path, channels=f"{CHANNEL_HEADER},{header}\nnews,origin,1500,25,2,5,1")
+    with pytest.raises(InputError, match=r"channels\.csv:1: column .* has a note in brackets; expected '\w+'"):
+        read_scenario(tmp_path)
+
+
 @pytest.mark.parametrize("header", ["Committed until", "Committed by (name)"])
 def test_column_of_the_user_that_begins_like_an_optional_one_is_ignored(tmp_path, header):
     assert read_trunk(tmp_path, header, "50") == read_trunk(tmp_path, "note", "50")

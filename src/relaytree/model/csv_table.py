@@ -199,12 +199,15 @@ class CsvTable:
 
     def _check_header(self, names: list[str]) -> None:
         location = f"{self.path}:{self._header_line}"
-        names_by_stem = {_remove_unit(self._normalize_header(_BRACKETS_PATTERN.sub("", name))): name for name in names}
+        names_by_prefix = {self._normalize_header(_BRACKETS_PATTERN.sub("", name)): name for name in names}
+        names_by_stem = {_remove_unit(prefix): name for prefix, name in names_by_prefix.items()}
         for column in self._columns.values():
             if (count := self._header.count(column)) > 1:
                 raise InputError(f"{location}: column {column!r} occurs more than once in the header")
             if not count and _UNIT_PATTERN.search(column) and (name := names_by_stem.get(_remove_unit(column))):
                 raise InputError(f"{location}: column {name!r} has another unit or none; expected {column!r}")
+            if not count and (name := names_by_prefix.get(column)):
+                raise InputError(f"{location}: column {name!r} has a note in brackets; expected {column!r}")
 
     def _check_title_rows(self, required_columns: Sequence[str]) -> None:
         """A line above the header that has the form of a row is no title. Sorting the whole file puts rows there."""

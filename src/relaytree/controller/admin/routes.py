@@ -251,8 +251,8 @@ class AdminApi:
             base = await self._get_confirmed_plan()
         current = compute_target_topology(base)
         requested = await asyncio.to_thread(topology_changes.parse_topology, files)
-        topology = await asyncio.to_thread(topology_changes.merge_topology, current, requested)
-        topology = await asyncio.to_thread(topology_changes.retain_bound_trunks, topology, base, time.time())
+        merged = await asyncio.to_thread(topology_changes.merge_topology, current, requested)
+        topology = await asyncio.to_thread(topology_changes.retain_bound_trunks, merged, base, time.time())
         reserved_names = {endpoint.name for endpoint in (*self._config.planners, *self._config.frontends)}
         if conflicts := reserved_names & {node.name for node in topology.nodes}:
             raise InputError(f"node name {min(conflicts)!r} belongs to a planner or frontend")
@@ -264,7 +264,7 @@ class AdminApi:
             if compute_target_topology(plan) != current:
                 message = f"another change of the topology was saved after epoch {base.epoch}; try again"
                 raise HttpError(503, "unavailable", message)
-            directives = topology_changes.prune_directives(drains.extend_drains(plan.directives, topology), topology)
+            directives = topology_changes.prune_directives(drains.extend_drains(plan.directives, merged), merged)
             directives = events.add_new_edges(directives, current, topology)
             return topology, events.replace_events(directives, estimated_events)
 
