@@ -80,7 +80,7 @@ class NodeReport(msgspec.Struct, omit_defaults=True, tag=True, gc=False):
     lagging_sources: tuple[int, ...] = ()
     # By source: the rate to which lasting evidence has limited the admissions on an incoming link.
     measured_capacities_kbps: dict[int, int] = {}
-    # Sources on whose links the node has recently shed running streams.
+    # Sources on whose links the node has recently shed running streams, and the node itself if its stalls end streams.
     shed_sources: tuple[int, ...] = ()
     # Sources whose links are nearly full, and the node itself if it has just stalled. They show how far a shortage has
     # spread, and cause no move.

@@ -105,6 +105,7 @@ class ForwardingCore:
             if stop_s > stale_frames.MIN_SILENCE_S and self.state.overload.is_stalling(now_s):
                 for channel in self.state.channels.values():  # Each such stop can lose frames, and another will follow.
                     self.state.note_slow_path(channel)
+                self._shedder.record_own_slowdown(now_s)
             if stall_s > PARENT_TIMEOUT_S:
                 self._pause_end_s = now_s
         return now_s

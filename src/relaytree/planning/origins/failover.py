@@ -647,7 +647,7 @@ class OriginFailover:
         for origin in sorted(sources & self._reports.keys()):
             records, site = network.state.channels, network.state.nodes["site"][origin]
             own_channels = np.flatnonzero((records["origin"] == origin) & (records["branch_count"] > 0))
-            if origin in slowness.nodes:
+            if origin in slowness.nodes or origin in self._shed_sources.get(origin, ()):
                 indexes += own_channels.tolist()
                 continue
             # A trunk gets the blame for its only sender, so even a successor behind the same trunk is tried, once.

@@ -45,6 +45,11 @@ class LoadShedder:
     def list_shed_sources(self, now_s: float) -> tuple[int, ...]:
         return tuple(source for source, time_s in self._shed_times_s.items() if now_s < time_s + RECOVERY_BOUND_S)
 
+    def record_own_slowdown(self, now_s: float) -> None:
+        """The node's stalls end streams below it. No child can leave an origin, so the planner must know."""
+        self._shed_times_s[self._node.plan.index] = now_s
+        self._node.report_callback()
+
     def record_cpu_times(self, times: CpuTimes, now_s: float) -> None:
         """No node knows the excess of a full core or host, so each sheds a share of its channels while one is late.
 
