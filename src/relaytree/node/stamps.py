@@ -59,6 +59,8 @@ class Stamp(msgspec.Struct, frozen=True, array_like=True, omit_defaults=True):
     dependent_indexes: tuple[int, ...] = ()
 
 
+# For the first frame of another publisher, if it begins no part. The frames until the next stamp belong to none.
+END_STAMP = Stamp(0, -1, 0, 0)
 _decoder = msgspec.msgpack.Decoder(Stamp)
 
 

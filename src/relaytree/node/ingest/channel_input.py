@@ -22,7 +22,7 @@ from relaytree.node.ingest.mpegts_programs import SILENCE_TIMEOUT_S
 from relaytree.node.ingest.stream_meter import StreamMeter
 from relaytree.node.ingest.switchover_timing import SwitchoverTiming
 from relaytree.node.interface import DataPlane, FrameSource
-from relaytree.node.stamps import STAMPED_FLAG
+from relaytree.node.stamps import END_STAMP, STAMPED_FLAG, encode_stamp
 from relaytree.node.timing import LATE_STREAM_TIMEOUT_S, MAX_KEYFRAME_WAIT_S, RECOVERY_BOUND_S, STALL_TIMEOUT_S
 
 Role = Literal["main", "backup"]
@@ -296,9 +296,11 @@ class ChannelInput:
     def _publish_frame(
         self, publisher: Publisher, frame: Frame, preceding_bytes: int, now_s: float, is_takeover: bool = False
     ) -> Refusal | None:
+        is_successor = False
         if publisher is not self._latest_publisher:
             if self._latest_publisher is not None:  # Even if it is silent meanwhile, it must return at a keyframe.
                 self._latest_publisher.is_standing_by = True
+                is_successor = publisher.is_transport_stream
             self._latest_publisher, self._link_marker = publisher, None
         source = publisher.source
         payload, flags, source.arrival_time_s, time_us, timestamp_s = frame
@@ -309,14 +311,16 @@ class ChannelInput:
                 payload = self._link_marker.convert_payload(payload)
             else:
                 self._link_marker = None
+        stamp = b""
         if timestamp_s is not None:
             source.decoding_time_s = timestamp_s
             stamp = self._numbering.stamp_picture(publisher, payload, flags != 0, timestamp_s, time_us, preceding_bytes)
-            if stamp:
-                payload, flags = payload + stamp, flags | STAMPED_FLAG
-                self._unmetered_bytes += len(stamp)
         elif publisher.is_transport_stream:
             self._numbering.audio.add_payload(payload)
+        if stamp or is_successor:
+            stamp = stamp or encode_stamp(END_STAMP)
+            payload, flags = payload + stamp, flags | STAMPED_FLAG
+            self._unmetered_bytes += len(stamp)
         if isinstance(
             result := self._data_plane.publish_frame(self._channel, payload, flags, time_us, source), Refusal
         ):

@@ -23,7 +23,7 @@ from relaytree.node.output.hls.window import (
     SegmentWindow,
     can_start_window,
 )
-from relaytree.node.stamps import MIN_SEGMENT_COUNT, PAYLOAD_OFFSET, Rendition, split_frame
+from relaytree.node.stamps import END_STAMP, MIN_SEGMENT_COUNT, PAYLOAD_OFFSET, Rendition, split_frame
 from relaytree.node.workers.hls_messages import NO_POSITION, PlayerPosition
 from relaytree.runtime.http import HttpError, parse_integer
 
@@ -431,6 +431,10 @@ class Packager:
     def _extend_windows(self, frame: Buffer) -> None:
         window, (payload, stamp) = self._window, split_frame(frame)
         assert stamp is not None
+        if stamp.part_index == END_STAMP.part_index:
+            if window is not None:
+                window.complete_open_part()
+            return
         self._playlists.clear(keeps_prefixes=window is not None and stamp.segment_index == window.segments[-1].index)
         is_stale = (
             window is not None and window.is_closed and window.measure_silence_s(frame) > STALE_PLAYLIST_DURATION_S

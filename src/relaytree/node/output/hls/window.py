@@ -111,6 +111,7 @@ class SegmentWindow:
         self.has_other_renditions = False
         self._writer = PartWriter()
         self._has_open_part = False  # Otherwise that part is a gap.
+        self._is_part_complete = False  # The open part gets no further frame.
         self._is_decodable = False  # No frame has been lost since a keyframe.
         self._last_frame = frame  # Of the open part, which begins with the latest stamped frame.
         self._start_segment(frame, payload, stamp)
@@ -173,10 +174,15 @@ class SegmentWindow:
 
     def add_payload(self, frame: Buffer, payload: Buffer) -> None:
         """Add a frame without a stamp."""
-        if self._has_open_part:
+        if self._has_open_part and not self._is_part_complete:
             self._last_frame = frame
             if self._writer.add_data(payload) > _MAX_PART_BYTES:
                 self.discard_open_part()
+
+    def complete_open_part(self) -> None:
+        """Ignore the frames until the next stamp, which closes the part."""
+        self._is_part_complete = True
+        self.copy_last_frame()
 
     def copy_last_frame(self) -> None:
         """Call this if the open part may outlive the replay buffer, whose memory its last frame refers to."""
@@ -341,6 +347,7 @@ class SegmentWindow:
 
     def _start_part(self, frame: Buffer, payload: Buffer) -> None:
         self._has_open_part, self._last_frame, self._is_decodable = True, frame, True
+        self._is_part_complete = False
         self._writer.add_data(payload)
 
     def _remove_old_segments(self) -> None:
