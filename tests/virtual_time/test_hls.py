@@ -13,6 +13,7 @@ import pytest
 
 from relaytree.client import Client
 from relaytree.model.records import RecordKind
+from relaytree.testbed.emulator.network import NetworkFaults
 from relaytree.testbed.faults.targets import find_planner
 from relaytree.testbed.history.manifest import LoadSettings
 from tests.support.cluster import assert_passed
@@ -302,6 +303,49 @@ def test_second_edge_offers_a_script_the_part_whose_transfer_has_failed(tmp_path
     lost_uri, text = simulate(tmp_path, 12, resume_during_transfer, clip_path)
     parts = {part.uri: part for segment in parse_playlist(text).segments for part in segment.parts}
     assert not parts[lost_uri].gap
+
+
+async def reload_during_partition(session, clip_path, isolated_names):
+    session.publish(clip_path)
+    await asyncio.sleep(WARM_UP_S)
+    async with aiohttp.ClientSession(headers={"Origin": "null"}) as http:
+        script_url, _ = await open_session(http, sources.get_index_url(session.cluster, "edge-1", "news"))
+    other_url, _ = await session.open_session("edge-1")
+    await session.cluster.set_network_faults(NetworkFaults(isolated_groups=(frozenset(isolated_names),)))
+    await asyncio.sleep(0.1)
+    hint = parse_playlist((await fetch(session.http, script_url))[1].decode()).preload_hint
+    start_time_s, query = time.monotonic(), "&_HLS_msn={}&_HLS_part={}".format(*hint.uri.split("."))
+    statuses = [(await fetch(session.http, url))[0] for url in (script_url + query, script_url, other_url)]
+    return statuses, time.monotonic() - start_time_s
+
+
+@pytest.mark.parametrize(
+    ("isolated_names", "expected_statuses"), [(sources.EDGES[:1], [409, 409, 200]), (sources.EDGES, [503, 200, 200])]
+)
+def test_edge_sends_a_script_to_its_second_edge_only_if_it_is_cut_off_from_its_site(
+    tmp_path, clip_path, isolated_names, expected_statuses
+):
+    statuses, duration_s = simulate(tmp_path, 5, reload_during_partition, clip_path, isolated_names)
+    assert statuses == expected_statuses and duration_s < 2
+
+
+async def replace_publisher_inside_a_gop(session, clip_path, second_path):
+    session.publish(clip_path)
+    await asyncio.sleep(WARM_UP_S)
+    index_url = sources.get_index_url(session.cluster, "edge-1", "news") + "&container=fmp4"
+    recording = session.follow((await open_session(session.http, index_url))[0], is_low_latency=False)
+    await asyncio.sleep(1.5)
+    session.publish(second_path)
+    await asyncio.sleep(6)
+    return recording
+
+
+def test_audio_before_a_new_publishers_first_keyframe_joins_no_segment_of_the_previous_one(tmp_path):
+    clip_path = sources.encode_clip(tmp_path / "clip.ts", 14, f"{sources.VIDEO_OPTIONS} -pes_payload_size 0")
+    frames = sources.split_clip(clip_path)
+    (second_path := tmp_path / "second.ts").write_bytes(b"".join(frame.payload for frame in frames[30:]))
+    recording = simulate(tmp_path, 5, replace_publisher_inside_a_gop, clip_path, second_path)
+    assert not recording.errors and len(set(check_recordings(recording).values())) == 2
 
 
 async def watch_hevc(session, clip_path):

@@ -18,6 +18,7 @@ from relaytree.node.interface import DataPlane
 from relaytree.node.output.hls import playlists, resumption
 from relaytree.node.output.hls.budgets import HlsBudgets
 from relaytree.node.output.hls.channel_list import ChannelList
+from relaytree.node.output.hls.isolation import IsolationProbe
 from relaytree.node.output.hls.packager import parse_request
 from relaytree.node.output.hls.resource_sender import PLAYLIST_HEADERS, ResourceSender
 from relaytree.node.output.hls.session_tokens import SessionClaims, SessionSigner, create_claims
@@ -53,6 +54,7 @@ class HlsService:
         self.get_channel_list = ChannelList(data_plane).get_response
         self._budgets, self._sender = HlsBudgets(server), ResourceSender(data_plane.plan, server)
         self._streams: dict[int, HlsStream] = {}
+        self._isolation = IsolationProbe(data_plane, self._retry_requests)
         self._programs: dict[str, list[int]] | None = None  # The channels of each.
         self._timer: asyncio.TimerHandle | None = None
         self._session_check_time_s = 0.0
@@ -275,7 +277,14 @@ class HlsService:
         release_capacity = self._subscriptions.hold_capacity(channel, hold, worker_load, session.is_steered)
         if (stream := self._streams.get(channel)) is None:
             feed, list_others = self._subscriptions.get_feed(channel), partial(self._list_other_renditions, channel)
-            stream = HlsStream(self._data_plane, channel, feed, list_others, self._sender.send_resource)
+            stream = HlsStream(
+                self._data_plane,
+                channel,
+                feed,
+                list_others,
+                self._sender.send_resource,
+                self._isolation.check_isolation,
+            )
             self._streams[channel] = stream
         hold.release, session.holds[channel] = partial(self._release_hold, channel, stream, release_capacity), hold
         hold.stream = stream
@@ -287,6 +296,11 @@ class HlsService:
         stream.add_sessions(-1)
         if not stream.session_count and self._streams.get(channel) is stream:
             del self._streams[channel]
+
+    def _retry_requests(self) -> None:
+        for stream in self._streams.values():
+            if stream.packager.failure is not None:
+                stream.retry_requests()
 
     def _schedule_check(self) -> None:
         if self._timer is None and (self._streams or self.sessions):

@@ -47,6 +47,7 @@ class HlsStream:
         feed: ChannelFeed,
         list_other_renditions: Callable[[], list[str]],
         send_resource: SendResource,
+        check_isolation: Callable[[], bool | None],
     ) -> None:
         self.packager = Packager(self._answer_requests, list_other_renditions, self._request_history)
         self.packager.handle_keepalive = self._end_publication_if_absent
@@ -57,7 +58,7 @@ class HlsStream:
         self._outline_deadline_s = math.inf
         self._viewer: Viewer | None = None
         self._waiting_requests: list[_WaitingRequest] = []  # By deadline.
-        self._send_resource = send_resource
+        self._send_resource, self._check_isolation = send_resource, check_isolation
         self._subscriptions = PartSubscriptions(self.packager, send_resource, self._add_request)
         self._changed = asyncio.Event()
         self._live_time_s = -math.inf  # When the stream last had a publisher and no failure.
@@ -115,6 +116,10 @@ class HlsStream:
         if not self.packager.is_startable:
             self._changed.set()
 
+    def retry_requests(self) -> None:
+        if requests := self._waiting_requests:
+            self._waiting_requests = [waiting for waiting in requests if not self._try_request(*waiting[:2])]
+
     def _add_request(self, request: Request, answer: Answer, request_time_s: float) -> None:
         if not self._try_request(request, answer):
             target_duration_s = self.packager.target_duration_s
@@ -153,11 +158,21 @@ class HlsStream:
     def _answer_requests(self) -> None:
         self._change_time_s = time.monotonic()
         self._changed.set()
-        if requests := self._waiting_requests:
-            self._waiting_requests = [waiting for waiting in requests if not self._try_request(*waiting[:2])]
+        self.retry_requests()
         self._subscriptions.send_closed_part(self._change_time_s)
 
+    def _can_change_edge(self, request: Request) -> bool:
+        plan, edge = self._data_plane.plan, request.other_edge if isinstance(request, PlaylistRequest) else None
+        return edge != plan.index and edge in plan.site_edges
+
     def _try_request(self, request: Request, answer: Answer) -> bool:
+        failure = self.packager.failure
+        if failure is not None and failure.reason == "unreachable" and self._can_change_edge(request):
+            if (is_isolated := self._check_isolation()) is None:
+                return False
+            if is_isolated:  # hls.js changes its edge at once only after a status below 500.
+                answer(HttpError(409, failure.reason, f"{failure.message}; continue at the session's other edge"))
+                return True
         try:
             content, failure = self.packager.find_content(request), self._find_failure()
             is_stale = time.monotonic() > self._live_time_s + STALE_PLAYLIST_DURATION_S
