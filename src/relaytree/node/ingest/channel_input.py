@@ -112,6 +112,7 @@ class ChannelInput:
         self._data_plane, self._channel = data_plane, channel
         self._numbering = SegmentNumbering(data_plane.plan, channel, {} if programs is None else programs)
         self._unmetered_bytes = 0  # Of the latest stamps.
+        self._has_open_part = False  # The latest stamp has begun an HLS part.
         self._selected: Publisher | None = None
         self._continuous_publisher: Publisher | None = None  # The same, if it has not paused recently.
         self._latest_publisher: Publisher | None = None  # Of the latest published frame.
@@ -317,8 +318,8 @@ class ChannelInput:
             stamp = self._numbering.stamp_picture(publisher, payload, flags != 0, timestamp_s, time_us, preceding_bytes)
         elif publisher.is_transport_stream:
             self._numbering.audio.add_payload(payload)
-        if stamp or is_successor:
-            stamp = stamp or encode_stamp(END_STAMP)
+        if stamp or (is_successor and self._has_open_part):
+            self._has_open_part, stamp = bool(stamp), stamp or encode_stamp(END_STAMP)
             payload, flags = payload + stamp, flags | STAMPED_FLAG
             self._unmetered_bytes += len(stamp)
         if isinstance(
