@@ -1,4 +1,4 @@
-"""Whether an edge that has lost a channel is cut off from its site. See journal/bugs/YB6-isolated-edge-keeps-hls-js.md."""
+"""Whether an edge is cut off from its site. See journal/bugs/YB6-isolated-edge-keeps-hls-js.md."""
 
 import asyncio
 import math
