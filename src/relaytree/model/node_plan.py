@@ -216,6 +216,8 @@ class NodePlan:
                 self.refusals[channel] = refusal
         self._revoked_channels = self._revoked_channels.union(update.preempted_channels) & self.refusals.keys()
         self._descriptors.update(update.descriptors)
+        if self.epoch is None:
+            former_trees = self._infer_former_trees(update)
         self._apply_assignments(update, former_trees)
         self.origin_start = update.origin_start or self.origin_start
         self.is_origin_closed, self.may_defer_confirmations = update.is_origin_closed, update.may_defer_confirmations
@@ -357,7 +359,7 @@ class NodePlan:
     def _find_former_trees(self, update: NodeUpdate) -> dict[int, FormerTree]:
         """Return the trees that the new switchovers of `update` replace, where this node has held their assignments.
 
-        A process that starts during a switchover has none, because an earlier one may have completed it.
+        An origin that starts during a switchover has none, because its earlier process may have completed it.
         """
         former_trees = {}
         for channel, assignment in update.origin_assignments.items():
@@ -368,6 +370,20 @@ class NodePlan:
                     former_trees[channel] = FormerTree(held, self.get_parents(channel))
         return former_trees
 
+    def _infer_former_trees(self, snapshot: NodeUpdate) -> dict[int, FormerTree]:
+        """Return those of an edge that starts during switchovers. A successor has no frame until its keyframe."""
+        former_trees = {}
+        for channel, assignment in snapshot.origin_assignments.items():
+            if (switchover := assignment.switchover) is not None and self.index in self.site_edges:
+                sources = dict.fromkeys((switchover.predecessor, *self.get_parents(channel), *self.incoming_links))
+                links = (self.incoming_links.get(source) for source in sources if source != assignment.node)
+                primary, backup, *_ = *(link.source for link in links if link and link.limit_kbps), NO_NODE, NO_NODE
+                held = OriginAssignment(
+                    switchover.predecessor, switchover.predecessor_epoch, switchover.preceding_sequence
+                )
+                former_trees[channel] = FormerTree(held, None if primary == NO_NODE else (primary, backup))
+        return former_trees
+
     def _apply_assignments(self, update: NodeUpdate, former_trees: dict[int, FormerTree]) -> None:
         for channel, assignment in update.origin_assignments.items():
             old, self._planned_assignments[channel] = self._planned_assignments.get(channel), assignment
@@ -375,7 +391,8 @@ class NodePlan:
             if channel in former_trees and self.channel_epochs.get(channel) != update.epoch:
                 self.former_trees[channel] = former_trees[channel]
                 self._assignments[channel] = former_trees[channel].assignment
-                self.former_parents[channel] = self.get_parents(channel)
+                if self.epoch is not None:
+                    self.former_parents[channel] = self.get_parents(channel)
             elif not is_same or (assignment.switchover is None and channel not in self.former_trees):
                 self.former_trees.pop(channel, None)
                 self._assignments[channel] = assignment
