@@ -162,7 +162,7 @@ class NodePlan:
         self._planned_assignments: dict[int, OriginAssignment] = {}
         self._assignments: dict[int, OriginAssignment] = {}  # They differ from those only during a switchover.
         self.former_trees: dict[int, FormerTree] = {}  # By channel.
-        self.former_parents: dict[int, tuple[int, int]] = {}  # By channel: those before its latest switchover.
+        self.former_parents: dict[int, tuple[int, int]] = {}  # By channel: those before its latest change of origin.
         # By channel: a lost epoch in which it had another assignment. It is not published until it has a later one.
         self.assignment_conflicts: dict[int, int] = {}
         self.channel_epochs: dict[int, int] = {}  # By channel that was added while this process ran: its first epoch.
@@ -189,6 +189,9 @@ class NodePlan:
             directory = msgspec.msgpack.decode(zlib.decompress(update.directory), type=Directory)
         self._complete_superseded_switchovers(update)
         former_trees = self._find_former_trees(update)
+        for channel, assignment in update.origin_assignments.items():
+            if channel < len(self.directory.channels) and assignment.node != self.get_planned_assignment(channel).node:
+                self.former_parents[channel] = self.get_parents(channel)
         if self.epoch is not None and update.base_epoch is None:
             self._discard_lost_state(update, directory, self.epoch)
         if update.directory is not None:
@@ -391,8 +394,6 @@ class NodePlan:
             if channel in former_trees and self.channel_epochs.get(channel) != update.epoch:
                 self.former_trees[channel] = former_trees[channel]
                 self._assignments[channel] = former_trees[channel].assignment
-                if self.epoch is not None:
-                    self.former_parents[channel] = self.get_parents(channel)
             elif not is_same or (assignment.switchover is None and channel not in self.former_trees):
                 self.former_trees.pop(channel, None)
                 self._assignments[channel] = assignment

@@ -21,7 +21,7 @@ from relaytree.model.topology import Topology
 from relaytree.planning.availability.slow_links import MIN_RETENTION_S
 from relaytree.planning.origins.programs import ProgramOrigins
 from relaytree.planning.origins.shared_stalls import SharedStalls
-from relaytree.planning.origins.switchovers import SwitchoverPlanner, list_running_switchovers
+from relaytree.planning.origins.switchovers import SwitchoverPlanner, add_missing_links, list_running_switchovers
 from relaytree.planning.origins.tree_moves import (
     MoveCondition,
     compute_replay_limits_ms,
@@ -34,7 +34,7 @@ from relaytree.planning.planner import Planner
 from relaytree.planning.routing.refusals import find_unserved_pairs
 from relaytree.planning.routing.trials import UndoLog
 from relaytree.planning.tables.network import Network
-from relaytree.planning.tables.state import ACTIVE, NO_LINK, WATCHED
+from relaytree.planning.tables.state import ACTIVE, WATCHED
 
 # The repair of a fault waits for the trial of the channels that it has left without capacity, so that has a limit.
 _MAX_TRIAL_BRANCH_COUNT = 50_000
@@ -208,16 +208,15 @@ class OriginFailover:
 
     def add_early_links(self, network: Network) -> NDArray[np.float64]:
         """Add the long links of the successors' routes. Return, by link, the rate that connects them before a pause."""
-        pairs = sorted(set[tuple[int, int]]().union(*self._failover_links.values()))
-        sources, targets = np.array(pairs, np.uint16).reshape(-1, 2).T
-        if (is_new := network.state.link_indexes[sources, targets] == NO_LINK).any():
-            network.add_links(sources[is_new], targets[is_new])
+        self._switchovers.restore_lost_links(network)
+        rows = add_missing_links(network, sorted(set[tuple[int, int]]().union(*self._failover_links.values())))
         rates_kbps = np.zeros(network.link_count)
-        rates_kbps[network.state.link_indexes[sources, targets]] = _EARLY_LINK_KBPS
+        rates_kbps[rows] = _EARLY_LINK_KBPS
         return rates_kbps
 
     def update_readiness(self, inputs: OriginInputs) -> bool:
         """Set `Switchover.is_ready` from the latest limits and probes, and return whether that changes any."""
+        self._switchovers.record_lost_edges(inputs.planner, inputs.plan, inputs.lost_nodes)
         self._store_changes(changes := self._switchovers.update_readiness(inputs.planner, self.assignments))
         return bool(changes)
 

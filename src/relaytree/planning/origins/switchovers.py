@@ -5,7 +5,7 @@ until the predecessor's frames have expired. See journal/origin-switchover.md.
 """
 
 import math
-from collections.abc import Mapping, Set
+from collections.abc import Mapping, Sequence, Set
 from itertools import islice
 
 import numpy as np
@@ -13,6 +13,7 @@ from msgspec.structs import replace
 from numpy.typing import NDArray
 
 from relaytree.model.origin_assignment import OriginAssignment, Switchover, create_assignment
+from relaytree.model.plan import Plan
 from relaytree.model.sizing import REPLAY_DURATION_S
 from relaytree.planning.origins.tree_moves import (
     MoveCondition,
@@ -23,6 +24,7 @@ from relaytree.planning.origins.tree_moves import (
 )
 from relaytree.planning.planner import Planner
 from relaytree.planning.tables.network import Network
+from relaytree.planning.tables.state import NO_LINK
 
 # For the jitter of the successor's keyframes, and the nodes' scheduling.
 _LEAD_MARGIN_MS = 100.0
@@ -40,6 +42,14 @@ Assignments = Mapping[int, OriginAssignment]  # By channel.
 
 def list_running_switchovers(assignments: Assignments) -> dict[int, Switchover]:
     return {index: assignment.switchover for index, assignment in assignments.items() if assignment.switchover}
+
+
+def add_missing_links(network: Network, pairs: Sequence[tuple[int, int]]) -> NDArray[np.int32]:
+    """Return the link indexes of `pairs`, which have a source and a target node."""
+    sources, targets = np.array(pairs, np.uint16).reshape(-1, 2).T
+    if (is_new := network.state.link_indexes[sources, targets] == NO_LINK).any():
+        network.add_links(sources[is_new], targets[is_new])
+    return np.asarray(network.state.link_indexes[sources, targets])
 
 
 def _can_reserve_both(network: Network, former_kbps: NDArray[np.float64]) -> bool:
@@ -79,6 +89,8 @@ class SwitchoverPlanner:
         self._update_time_s = -math.inf
         # Until this time, resumes may fetch frames over a former tree. It is infinite while a switchover runs.
         self.former_tree_end_s = -math.inf
+        # By origin and edge: the limit of their link before the edge was lost, and when its last frames expire.
+        self._lost_links: dict[tuple[int, int], tuple[int, float]] = {}
 
     def has_unverified_trunks(self, index: int) -> bool:
         return self.verified_trunks is not None and not self.idle_trunks.get(index, set()) <= self.verified_trunks
@@ -142,6 +154,22 @@ class SwitchoverPlanner:
             channel = network.topology.channels[index]
             changes[index] = create_assignment(channel, assignments[index], epoch, successors[index], switchover)
         return changes
+
+    def record_lost_edges(self, planner: Planner, plan: Plan, lost_nodes: Set[int]) -> None:
+        """Remember the links of `plan` from origins to the edges that have been lost since."""
+        now_s, is_edge = planner.editor.now_s, planner.network.state.nodes["is_edge"]
+        self._lost_links = {pair: entry for pair, entry in self._lost_links.items() if now_s < entry[1]}
+        if edges := list(lost_nodes - plan.lost_nodes):
+            links = plan.links[np.isin(plan.links["target"], edges) & ~is_edge[plan.links["source"]]]
+            for source, target, limit_kbps in links[["source", "target", "limit_kbps"]].tolist():
+                self._lost_links[source, target] = limit_kbps, now_s + REPLAY_DURATION_S
+
+    def restore_lost_links(self, network: Network) -> None:
+        """Lease those links again. After a restart, an edge has no other path to the frames of a former origin."""
+        if self._lost_links and self._update_time_s < self.former_tree_end_s:
+            rows = add_missing_links(network, list(self._lost_links))
+            leases_kbps = network.state.ledger["lease_kbps"]
+            leases_kbps[rows] = np.maximum(leases_kbps[rows], [entry[0] for entry in self._lost_links.values()])
 
     def update_readiness(self, planner: Planner, assignments: Assignments) -> dict[int, OriginAssignment]:
         """Return the assignments whose `Switchover.is_ready` differs from the latest limits and probes."""

@@ -9,8 +9,8 @@ subscription, so it has no watermark and cannot close a loop. See journal/bugs/S
 """
 
 import math
-from collections.abc import Iterable
 
+from relaytree.model.node_plan import NO_NODE
 from relaytree.model.rate_requests import Purpose
 from relaytree.node.core.buffers.ranges import FrameRange
 from relaytree.node.core.forwarding import clock_notices, frames
@@ -39,8 +39,7 @@ def fetch_frames(node: NodeState, channel: Channel, sequences: range) -> bool:
     search_id, deadline_s = node.generator.getrandbits(62), now_s + ADMISSION_TIMEOUT_S
     search = FrameSearch(search_id, channel.index, range(start, stop), deadline_s, channel)
     node.frame_searches.setdefault(channel.index, {})[search_id] = search
-    # A process that started after the switchover has no former parents, but its neighbors have.
-    _query_sources(node, search, node.plan.former_parents.get(channel.index, node.incoming_links))
+    _query_sources(node, search)
     return bool(search.pending_links)
 
 
@@ -64,7 +63,7 @@ def handle_request(node: NodeState, link: OutgoingLink, request: FindFrames | Fe
         size_bytes = sum(map(len, search.frames))
         node.send_to_child(link, FrameOffer(request.channel, search.search_id, size_bytes, offsets_ms))
     else:
-        _query_sources(node, search, set(node.plan.former_parents.get(request.channel, ())) - {link.target})
+        _query_sources(node, search, link.target)
 
 
 def handle_offer(node: NodeState, link: IncomingLink, offer: FrameOffer) -> None:
@@ -118,11 +117,12 @@ def expire_searches(node: NodeState, now_s: float) -> float:
     return deadline_s
 
 
-def _query_sources(node: NodeState, search: FrameSearch, sources: Iterable[int]) -> None:
+def _query_sources(node: NodeState, search: FrameSearch, requester: int = NO_NODE) -> None:
     """Under overload, a viewer's replay would delay running streams, so no such link is asked."""
     now_s, sequences = node.clock(), (search.sequences.start, search.sequences.stop)
     timeout_ms = math.floor(1000 * max(0.0, search.deadline_s - now_s))
-    links = filter(None, map(node.incoming_links.get, sorted(set(sources))))
+    sources = node.plan.former_parents.get(search.channel, node.incoming_links)  # A restarted edge has none.
+    links = filter(None, map(node.incoming_links.get, sorted(set(sources) - {requester})))
     for link in () if node.overload.is_ingress_limited(now_s) else links:
         if link.row.limit_kbps and link.is_reachable and not (link.is_slow(now_s) or link.capacity.is_overloaded):
             link.outbox += node.create_ping(link)  # Its answer gives the clock offset of an idle link.
