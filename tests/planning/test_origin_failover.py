@@ -1,5 +1,7 @@
 """The planner's half of an origin failover or switchover."""
 
+from itertools import pairwise
+
 import pytest
 from msgspec.structs import replace
 
@@ -36,6 +38,10 @@ def get_roots(driver: EngineDriver, channel: int) -> set[int]:
     """Return where the channel's paths begin in the next epoch, which must serve all of its pairs."""
     paths = driver.settle(0).paths
     return {paths[pair][-1] for pair in PAIRS if pair[0] == channel}
+
+
+def list_open_links(driver: EngineDriver) -> list[tuple[int, int]]:
+    return driver.plan.links[driver.plan.links["limit_kbps"] > 0][["source", "target"]].tolist()
 
 
 def test_idle_backup_has_no_reservation(driver: EngineDriver) -> None:
@@ -113,6 +119,34 @@ def test_one_epoch_reserves_both_trees_of_a_planned_change(driver: EngineDriver,
     assert driver.plan.origin_assignments[channel] == OriginAssignment(BACKUP, epoch, 77)
     links, _ = select_rows(driver.plan.links, compute_table_keys(former_links))
     assert (links["reserved_kbps"] < former_links["reserved_kbps"])[former_links["source"] == ORIGIN].any()
+
+
+@pytest.mark.parametrize("lost_edges", [(1, 2, 3), (4, 5, 6)], ids=["first site", "second site"])
+@pytest.mark.parametrize(("duration_s", "is_restored"), [(1, True), (4, False)])
+def test_links_of_a_former_tree_return_with_their_targets(driver, lost_edges, duration_s, is_restored) -> None:
+    """SW3. A resume at those edges may require frames that only the former tree has."""
+    topology = driver.plan.topology
+    topology = replace(
+        topology, trunks=(*topology.trunks, create_trunk(BACKUP_SITE, 1)), channels=topology.channels[:1]
+    )
+    driver = EngineDriver(topology, [(0, 1), (0, 4)])
+    engine = driver.engine
+    report_publishers(driver, ORIGIN, [0])
+    report_publishers(driver, BACKUP, [0])
+    path = driver.settle().paths[0, 4]
+    pair = next(
+        (source, target) for target, source in pairwise(path) if target in lost_edges and source not in lost_edges
+    )
+    engine.set_directives(Directives(drained_nodes=frozenset([ORIGIN])))
+    driver.settle(0)
+    report_publishers(driver, ORIGIN, [0], final_sequences={0: 77})
+    engine.set_lost(frozenset(lost_edges), frozenset())
+    driver.settle(duration_s)
+    assert pair not in list_open_links(driver)
+    engine.set_lost(frozenset(), frozenset())
+    driver.settle(0)
+    assert driver.plan.get_active_origin(0) == BACKUP
+    assert (pair in list_open_links(driver)) == is_restored
 
 
 def test_canceled_switchover_begins_again(driver: EngineDriver) -> None:

@@ -216,7 +216,6 @@ class OriginFailover:
 
     def update_readiness(self, inputs: OriginInputs) -> bool:
         """Set `Switchover.is_ready` from the latest limits and probes, and return whether that changes any."""
-        self._switchovers.record_lost_edges(inputs.planner, inputs.plan, inputs.lost_nodes)
         self._store_changes(changes := self._switchovers.update_readiness(inputs.planner, self.assignments))
         return bool(changes)
 
@@ -234,6 +233,8 @@ class OriginFailover:
         The repair of an unserved viewer would stop the predecessor at once, so its successor must be able to start.
         """
         if self.has_running_switchover() or list_running_switchovers(inputs.plan.origin_assignments):
+            return {}
+        if self._switchovers.is_release_pending(inputs.planner.network, inputs.planner.editor.now_s):
             return {}
         shed_sources = self._collect_shed_sources(inputs)
         return {
@@ -346,6 +347,7 @@ class OriginFailover:
 
     def replace_failed_origins(self, inputs: OriginInputs) -> None:
         """Move the channels that must leave a lost or silent origin. Precedes `Planner.update_availability`."""
+        self._switchovers.record_lost_edges(inputs.planner, inputs.plan, inputs.lost_nodes)
         all_changes = self._find_changes(inputs)
         changes = {
             index: each

@@ -52,14 +52,15 @@ def add_missing_links(network: Network, pairs: Sequence[tuple[int, int]]) -> NDA
     return np.asarray(network.state.link_indexes[sources, targets])
 
 
-def _can_reserve_both(network: Network, former_kbps: NDArray[np.float64]) -> bool:
-    """Return whether every egress and trunk holds the larger of each link's requirement and its `former_kbps`."""
-    links, nodes, hops = network.links[: len(former_kbps)], network.state.nodes, network.state.hops
-    retained_kbps = (former_kbps - links["required_kbps"]).clip(0)
-    return all(
-        (np.bincount(indexes, retained_kbps, len(table)) <= (table[field] - table["used_kbps"]).clip(0)).all()
-        for indexes, table, field in ((links["source"], nodes, "egress_kbps"), (links["hop"], hops, "capacity_kbps"))
-    )
+def _find_contended_links(network: Network, former_kbps: NDArray[np.float64]) -> NDArray[np.bool_]:
+    """Return by link whether its egress or trunk cannot hold the larger of each requirement and its `former_kbps`."""
+    links, nodes, hops = network.links, network.state.nodes, network.state.hops
+    retained_kbps = (np.pad(former_kbps, (0, len(links) - len(former_kbps))) - links["required_kbps"]).clip(0)
+    is_contended = np.zeros(len(links), np.bool_)
+    for indexes, table, field in ((links["source"], nodes, "egress_kbps"), (links["hop"], hops, "capacity_kbps")):
+        free_kbps = (table[field] - table["used_kbps"]).clip(0)
+        is_contended |= (np.bincount(indexes, retained_kbps, len(table)) > free_kbps)[indexes]
+    return is_contended
 
 
 def _is_tree_reserved(network: Network, channel: int) -> bool:
@@ -74,10 +75,36 @@ def _move_beside_former_trees(planner: Planner, successors: Mapping[int, int], c
     def check_move(channel: int, was_served: NDArray[np.bool_], is_served: NDArray[np.bool_]) -> bool:
         nonlocal is_fitting
         if is_fitting is None:
-            is_fitting = _can_reserve_both(planner.network, former_kbps)
+            is_fitting = not _find_contended_links(planner.network, former_kbps).any()
         return is_fitting and condition(channel, was_served, is_served)
 
     return try_moves(planner, successors, check_move, is_kept=True)
+
+
+def _move_into_released_rate(planner: Planner, successors: Mapping[int, int], condition: MoveCondition) -> set[int]:
+    """Move those channels of `successors` that use the same contended links as the first. Return those moved.
+
+    Each channel stops at its own keyframe, and the rate that it releases is shared among all links that wait for rate.
+    """
+    network, first_channel = planner.network, next(iter(successors))
+    former_kbps, is_contended = network.links["required_kbps"].astype(np.float64), np.zeros(0, np.bool_)
+    first_links = set[int]()
+
+    def check_move(channel: int, was_served: NDArray[np.bool_], is_served: NDArray[np.bool_]) -> bool:
+        nonlocal is_contended, first_links
+        if channel == first_channel:  # A trial with fewer channels can select other gateways.
+            is_contended = _find_contended_links(network, former_kbps)
+        links = find_tree_links(network, channel)
+        contended_links = set(links[is_contended[links]].tolist())
+        if channel == first_channel:
+            first_links = contended_links if condition(channel, was_served, is_served) else {NO_LINK}
+        return contended_links == first_links and condition(channel, was_served, is_served)
+
+    return (
+        try_moves(planner, successors, check_move, is_kept=True)
+        or try_moves(planner, {first_channel: successors[first_channel]}, condition, is_kept=True)
+        or try_moves(planner, successors, condition, is_kept=True)  # A split link can require more rate.
+    )
 
 
 class SwitchoverPlanner:
@@ -89,16 +116,23 @@ class SwitchoverPlanner:
         self._update_time_s = -math.inf
         # Until this time, resumes may fetch frames over a former tree. It is infinite while a switchover runs.
         self.former_tree_end_s = -math.inf
-        # By origin and edge: the limit of their link before the edge was lost, and when its last frames expire.
+        # By source and target: the limit of a link before its target was lost, and when its last frames expire.
         self._lost_links: dict[tuple[int, int], tuple[int, float]] = {}
+        self._releasing_channels: set[int] = set()  # The latest batch, if it did not fit beside its former trees.
+
+    def is_release_pending(self, network: Network, now_s: float) -> bool:
+        """Return whether the latest batch waits for the rate of its former trees, which another batch would share."""
+        is_recent = now_s < self.former_tree_end_s
+        if not is_recent or all(_is_tree_reserved(network, index) for index in self._releasing_channels):
+            self._releasing_channels = set()
+        return bool(self._releasing_channels)
 
     def has_unverified_trunks(self, index: int) -> bool:
         return self.verified_trunks is not None and not self.idle_trunks.get(index, set()) <= self.verified_trunks
 
     def get_deadline_s(self) -> float | None:
-        return min(
-            (time_s for time_s in self._readiness_deadlines_s.values() if time_s > self._update_time_s), default=None
-        )
+        times_s = [*self._readiness_deadlines_s.values(), *[self.former_tree_end_s] * bool(self._releasing_channels)]
+        return min((time_s for time_s in times_s if self._update_time_s < time_s < math.inf), default=None)
 
     def is_overdue(self, index: int, now_s: float) -> bool:
         return now_s >= self._readiness_deadlines_s.get(index, math.inf)
@@ -123,7 +157,7 @@ class SwitchoverPlanner:
         condition: MoveCondition,
         epoch: int,
     ) -> dict[int, OriginAssignment]:
-        """Move as many channels of `successors` as fit beside their former trees, or all of them if not even one does.
+        """Move as many channels of `successors` as fit beside their former trees, or one batch if not even one does.
 
         Return their assignments for `epoch`.
         """
@@ -138,7 +172,7 @@ class SwitchoverPlanner:
             count //= 2
         is_release_required = not moved_channels
         if is_release_required:
-            moved_channels = try_moves(planner, successors, condition, is_kept=True)
+            moved_channels = self._releasing_channels = _move_into_released_rate(planner, successors, condition)
         changes, ledger = {}, network.state.ledger
         for index in sorted(moved_channels):
             ledger["lease_kbps"][former_links[index]] = ledger["limit_kbps"][former_links[index]]
@@ -156,13 +190,17 @@ class SwitchoverPlanner:
         return changes
 
     def record_lost_edges(self, planner: Planner, plan: Plan, lost_nodes: Set[int]) -> None:
-        """Remember the links of `plan` from origins to the edges that have been lost since."""
-        now_s, is_edge = planner.editor.now_s, planner.network.state.nodes["is_edge"]
-        self._lost_links = {pair: entry for pair, entry in self._lost_links.items() if now_s < entry[1]}
+        """Remember the links of `plan` from other sites to the edges that have been lost since."""
+        now_s, sites = planner.editor.now_s, planner.network.state.nodes["site"]
+        self._expire_lost_links(now_s)
         if edges := list(lost_nodes - plan.lost_nodes):
-            links = plan.links[np.isin(plan.links["target"], edges) & ~is_edge[plan.links["source"]]]
+            links = plan.links[np.isin(plan.links["target"], edges)]
+            links = links[sites[links["source"]] != sites[links["target"]]]
             for source, target, limit_kbps in links[["source", "target", "limit_kbps"]].tolist():
                 self._lost_links[source, target] = limit_kbps, now_s + REPLAY_DURATION_S
+
+    def _expire_lost_links(self, now_s: float) -> None:
+        self._lost_links = {pair: entry for pair, entry in self._lost_links.items() if now_s < entry[1]}
 
     def restore_lost_links(self, network: Network) -> None:
         """Lease those links again. After a restart, an edge has no other path to the frames of a former origin."""
@@ -175,6 +213,7 @@ class SwitchoverPlanner:
         """Return the assignments whose `Switchover.is_ready` differs from the latest limits and probes."""
         network, now_s, changes, deadlines_s = planner.network, planner.editor.now_s, {}, {}
         switchovers = list_running_switchovers(assignments)
+        self._expire_lost_links(now_s)
         self.former_tree_end_s = math.inf if switchovers else min(self.former_tree_end_s, now_s + REPLAY_DURATION_S)
         for index, switchover in switchovers.items():
             is_ready, lead_ms = not self.has_unverified_trunks(index), switchover.lead_ms
