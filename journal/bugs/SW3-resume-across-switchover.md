@@ -1,4 +1,4 @@
-# SW3, FA7: a resume from before a switchover was refused at a cold edge (partly open)
+# SW3, FA7: a resume from before a switchover was refused at a cold edge
 
 **Found by** `relaytree search`, and on real processes by an independent tester (a model). An edge was killed in a switchover's pause. Its viewer's resume at the site's other edge got 503 until the frames had expired, and lost 8 frames.
 
@@ -16,7 +16,7 @@
 
 | part | its own gain |
 | --- | --- |
-| The search (`node/core/forwarding/former_frames.py`). A restarted edge has no former parents, and asks all of its sources. | The tester's viewer is live 0.1 s after the kill instead of 2.6 s, with no refusal instead of 12, and loses no frame. In virtual time, 18 of 18 resumes get their 3 to 60 frames instead of none. |
+| The search (`node/core/forwarding/former_frames.py`). A restarted node has no former parents, and asks all of its sources. | The tester's viewer is live 0.1 s after the kill instead of 2.6 s, with no refusal instead of 12, and loses no frame. In virtual time, 18 of 18 resumes get their 3 to 60 frames instead of none. |
 | No limit is renewed for 3 s after the last switchover. | A renewal in that time removed the former links. |
 | A stopping origin exits when its last frame has expired. | It exited 0.1 s after its stop, with the only copy. |
 
@@ -27,9 +27,12 @@ The viewer was then refused long after its `after` had expired, because only the
 
 **Cost.** Three link messages. Such a resume takes one more round trip than another. After SIGTERM an origin runs 2.9 s longer. A renewal that falls into the 3 s waits for the next epoch after them.
 
-**Open.** Of the eight seeds that showed this bug (8130, and seven from 9001 to 9200), two now pass. In five, the crash of an edge or site caused the switchover, and the planner removed the lost nodes' links. The restarted edge's search
-then found no link from the former origin. In one, the former origin was throttled, and a search asks no slow link. As far as their logs show, those five require a new path on demand: a report of the failed search, a route
-from the former origin, and a plan field that names it. That was not built.
+**Restarted edges.** Those three parts fixed two of the eight seeds that showed this bug (8130, and seven from 9001 to 9200). In five others, the crash of an edge or site had caused the switchover, and the planner had removed the
+lost nodes' links. The restarted edge's search then found no link from the former origin. A route on demand would have required a report and a plan field. Instead, an edge that returns within 3 s of its loss, while a former tree is kept,
+gets its links from other sites back, as leases of the lowest priority. All five resumes then got their frames. Seed 9077 now fails 23 s later, at the pause of an origin beside a planner's crash.
+Those links are billed until the next renewal, as they would be without the crash.
 
-**Tests.** `tests/node/core/test_former_frames.py` and `tests/virtual_time/test_resume_across_switchover.py`; the open part is an expected failure in `test_fixed_seeds.py`. Three tests in `test_origin_switchover.py` required an origin's exit within 2 s of the
+**Limits.** The resume gets 503 `capacity` if no node with the frames has a working link towards its edge. In the eighth seed, 9165, the former origin is throttled, and a search asks no slow link.
+
+**Tests.** `tests/node/core/test_former_frames.py` and `tests/virtual_time/test_resume_across_switchover.py`, and `test_links_of_a_former_tree_return_with_their_targets`. Three tests in `test_origin_switchover.py` required an origin's exit within 2 s of the
 successor's first frame, or within 8 s. They now require it 3.0 to 3.5 s after its last frame.

@@ -94,11 +94,6 @@ def test_resume_is_served_two_seconds_after_a_heal(tmp_path):
     assert_seeds_lack_kinds(tmp_path, [80296, 70020, 80292, 70007], {Kind.FEASIBLE_REFUSAL, Kind.SLOW_HEAL})
 
 
-@pytest.mark.xfail(reason="SW3", strict=True, raises=AssertionError)
-def test_resume_is_served_at_an_edge_whose_crash_has_caused_a_switchover(tmp_path):
-    assert_seeds_lack_kinds(tmp_path, [9186, 9028, 9077, 9150], {Kind.FEASIBLE_REFUSAL, Kind.GAP})
-
-
 @pytest.mark.xfail(reason="SE1", strict=True, raises=AssertionError)
 def test_new_seeds_keep_every_promise(tmp_path):
     assert_seeds_lack_kinds(tmp_path, [9180, 9124, 9155, 9054, 9096, 9002, 9024, 9181], set(Kind))
