@@ -99,6 +99,9 @@ class MemoryConnection:
     def get_buffered_size(self) -> int:
         return 0
 
+    def read_slow_start_window(self) -> None:
+        return None
+
     def confirm_consumption(self, size: int) -> None:
         pass
 

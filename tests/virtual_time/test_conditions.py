@@ -37,8 +37,8 @@ async def measure_apparent_delay_s(run):
 
 @pytest.mark.parametrize(
     ("conditions", "min_increase_ms"),
-    [({"has_slow_start": True}, DELAY_MS), ({"jitter_ms": 50}, 20), ({"cpu_time_scale": 50}, 5)],
-    ids=["slow start", "jitter", "CPU time"],
+    [({"jitter_ms": 50}, 20), ({"cpu_time_scale": 50}, 5)],
+    ids=["jitter", "CPU time"],
 )
 def test_condition_delays_frames(scenario, tmp_path, conditions, min_increase_ms):
     baseline = simulate_scenario(scenario, tmp_path, 3).report
@@ -46,6 +46,16 @@ def test_condition_delays_frames(scenario, tmp_path, conditions, min_increase_ms
     assert DELAY_MS < baseline.worst_p99_delay_ms < 2 * DELAY_MS
     report = simulate_scenario(scenario, tmp_path, 3, **conditions).report
     assert report.worst_p99_delay_ms > baseline.worst_p99_delay_ms + min_increase_ms
+
+
+def test_slow_start_delays_frames_on_a_link_that_is_too_short_for_a_warm_up(tmp_path):
+    delay_ms = 10
+    topology = create_topology([1], [create_trunk(0, 1, delay_ms=delay_ms)], [create_channel(bitrate_kbps=4000)])
+    scenario = Scenario(topology, np.array([(0, 0, 1, 1)], DEMAND_DTYPE))
+    baseline = simulate_scenario(scenario, tmp_path, 3).report
+    assert_passed(baseline)
+    report = simulate_scenario(scenario, tmp_path, 3, has_slow_start=True).report
+    assert report.worst_p99_delay_ms > baseline.worst_p99_delay_ms + delay_ms
 
 
 def test_frames_carry_the_wrong_time_of_their_origin(scenario, tmp_path):

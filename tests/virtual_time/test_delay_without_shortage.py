@@ -43,9 +43,11 @@ def test_repairs_beyond_the_cpu_time_of_the_standby_end_no_stream(tmp_path):
     assert not [request for request in list_losses(tmp_path) if request.outcome == "ended"]
 
 
-@pytest.mark.xfail(reason="FA5", strict=True, raises=AssertionError)
-def test_failover_to_a_cold_link_ends_no_stream(tmp_path):
-    trunks = [create_trunk(0, 1, delay_ms=55), create_trunk(1, 2, delay_ms=55)]
+@pytest.mark.parametrize(
+    "delay_ms", [55, pytest.param(90, marks=pytest.mark.xfail(reason="FA5", strict=True, raises=AssertionError))]
+)
+def test_failover_to_a_cold_link_ends_no_stream(tmp_path, delay_ms):
+    trunks = [create_trunk(0, 1, delay_ms=delay_ms), create_trunk(1, 2, delay_ms=delay_ms)]
     topology = create_topology(
         [3, 3], trunks, [replace(create_channel(index, 5000), backup_origin=7) for index in range(8)]
     )

@@ -479,10 +479,7 @@ def test_failover_through_a_relay_that_has_just_stalled_ends_no_stream(tmp_path)
     assert stream.interruptions == [RecordKind.GAP]
 
 
-@pytest.mark.parametrize(
-    "has_slow_start",
-    [False, pytest.param(True, marks=pytest.mark.xfail(reason="SW1", strict=True, raises=AssertionError))],
-)
+@pytest.mark.parametrize("has_slow_start", [False, True])
 def test_first_keyframe_on_long_new_links_is_on_time(tmp_path, has_slow_start):
     topology = create_topology()
     topology = replace(topology, trunks=tuple(replace(trunk, delay_ms=90.0) for trunk in topology.trunks))

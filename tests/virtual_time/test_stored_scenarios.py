@@ -13,7 +13,6 @@ SCENARIO_DIRECTORY = Path(__file__).parent / "scenarios"
 OPEN_ISSUES = {
     "relay-stop-beside-site-loss": ("VT3", {Kind.DELAY, Kind.KEYFRAME_DELAY, Kind.INTERRUPTION}),
     "origin-failover-beside-relay-faults": ("VT4", {Kind.INTERRUPTION, Kind.FEASIBLE_REFUSAL, Kind.SLOW_HEAL}),
-    "first-keyframe-during-slow-start": ("VT7", {Kind.DELAY, Kind.KEYFRAME_DELAY}),
 }
 
 

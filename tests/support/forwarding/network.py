@@ -174,6 +174,9 @@ class Socket:
     def set_unsent_limit(self, size: int) -> None:
         pass
 
+    def read_slow_start_window(self) -> None:
+        return None
+
     def confirm_consumption(self, size: int) -> None:
         assert size <= self.peer._read_bytes or self.process.network.closes_invalid_connections
 

@@ -300,6 +300,12 @@ class BatchingHeartbeat(Heartbeat, tag=31):
     """On a sparse link of a batching node. The next heartbeat may follow `SPARSE_PING_DELAY_S` later than usual."""
 
 
+class Padding(Message, tag=32):
+    """The child ignores it. See `links.warm_up`."""
+
+    data: bytes
+
+
 class CycleProbe(Message, tag=14):
     """Follows unanswered requests upwards. If it returns to `initiator`, they wait for each other."""
 
@@ -326,7 +332,7 @@ ChildMessage: TypeAlias = (
 # These apply only to a granted subscription, in order with its frames.
 StreamMessage: TypeAlias = Keepalive | PacingNotice | PathNotice | ReplayLimit | IngestTimeNotice | ClockNotice
 ChannelMessage: TypeAlias = Ready | Grant | AdmissionNotice | Refuse | StreamMessage
-ParentMessage: TypeAlias = ChannelMessage | FrameOffer | Heartbeat | BatchingHeartbeat
+ParentMessage: TypeAlias = ChannelMessage | FrameOffer | Heartbeat | BatchingHeartbeat | Padding
 
 _encoder = msgspec.msgpack.Encoder()
 _child_decoder: msgspec.msgpack.Decoder[ChildMessage] = msgspec.msgpack.Decoder(ChildMessage)
@@ -336,6 +342,9 @@ _parent_decoder: msgspec.msgpack.Decoder[ParentMessage] = msgspec.msgpack.Decode
 def encode_message(message: Message) -> bytes:
     body = _encoder.encode(message)
     return MESSAGE_HEADER.pack(CONTROL_KIND, len(body)) + body
+
+
+PADDING_MESSAGE = encode_message(Padding(bytes(MAX_CONTROL_SIZE_BYTES // 2)))
 
 
 def decode_child_message(data: bytes) -> ChildMessage:

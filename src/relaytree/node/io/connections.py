@@ -5,6 +5,7 @@ They bypass asyncio's transports because the shaper must know exactly when, and 
 
 import asyncio
 import contextlib
+import functools
 import math
 import os
 import select
@@ -12,8 +13,10 @@ import socket
 import struct
 from array import array
 from collections.abc import Callable, Sequence
+from pathlib import Path
 
 from relaytree.node.core.buffers.send_queue import NO_QUEUE, SENT_SIZE
+from relaytree.node.core.links.shaper import TcpWindow
 from relaytree.node.interface import Buffer
 from relaytree.node.io.socket_state import SocketState
 from relaytree.node.io.writer import BatchWriter
@@ -33,10 +36,18 @@ BBR_CHECK_INTERVAL_S = 0.1
 _BBR_INFO = struct.Struct("=II4xI4x")  # tcp_bbr_info: bbr_bw_lo, bbr_bw_hi, bbr_pacing_gain
 _MIN_STARTUP_PACING_GAIN = 2 << 8
 _MAX_JUMBO_FRAME_BYTES = 9216
+# tcpi_ca_state, _rto, _snd_mss, _unacked, _last_data_sent, _rtt, _snd_ssthresh, _snd_cwnd, _notsent_bytes, _min_rtt
+# and _snd_wnd
+_TCP_INFO_WINDOW = struct.Struct("=xB6xI4xI4xI16xI20xI4xII60xII76xI")
+_INITIAL_WINDOW_SEGMENT_COUNT = 10
 
 
 def get_congestion_control(tcp_socket: socket.socket) -> bytes:
     return tcp_socket.getsockopt(socket.IPPROTO_TCP, socket.TCP_CONGESTION, 16).rstrip(b"\0")
+
+
+def _uses_bbr(tcp_socket: socket.socket) -> bool:
+    return get_congestion_control(tcp_socket).startswith(b"bbr")
 
 
 def avoid_pacing(listener: socket.socket) -> bytes | None:
@@ -82,6 +93,14 @@ def is_bbr_limited_below(tcp_socket: socket.socket, rate_kbps: float) -> bool:
     state = tcp_socket.getsockopt(socket.IPPROTO_TCP, TCP_CC_INFO, _BBR_INFO.size)
     low_bytes_per_s, high_bytes_per_s, pacing_gain = _BBR_INFO.unpack(state)
     return bool(pacing_gain < _MIN_STARTUP_PACING_GAIN and high_bytes_per_s << 32 | low_bytes_per_s < 125 * rate_kbps)
+
+
+@functools.cache
+def read_idle_restart_setting() -> bool:
+    """Return whether the kernel reduces the congestion window of an idle connection. That is its default."""
+    with contextlib.suppress(OSError):
+        return Path("/proc/sys/net/ipv4/tcp_slow_start_after_idle").read_text().strip() != "0"
+    return True
 
 
 def get_full_packet_size(tcp_socket: socket.socket) -> int:
@@ -158,6 +177,28 @@ class PlainConnection:
 
     def get_buffered_size(self) -> int:
         return int(self.state.unsent_size)
+
+    def read_slow_start_window(self) -> TcpWindow | None:
+        state = self.socket.getsockopt(socket.IPPROTO_TCP, socket.TCP_INFO, _TCP_INFO_WINDOW.size)
+        if len(state) < _TCP_INFO_WINDOW.size:  # Before Linux 5.4.
+            return None
+        congestion_state, timeout_us, segment_bytes, unacknowledged_count, idle_ms, *values = _TCP_INFO_WINDOW.unpack(
+            state
+        )
+        round_trip_us, threshold_count, segment_count, unsent_bytes, min_round_trip_us, receiver_bytes = values
+        # The kernel halves the window for each retransmission timeout without a write, but only at the next write.
+        timeout_count = 0 if unacknowledged_count else 1000 * idle_ms // max(timeout_us, 1)
+        has_expired = bool(timeout_count and read_idle_restart_setting() and not _uses_bbr(self.socket))
+        if has_expired:
+            threshold_count = max(threshold_count, segment_count * 3 // 4)
+            segment_count = max(segment_count >> timeout_count, min(segment_count, _INITIAL_WINDOW_SEGMENT_COUNT))
+        if congestion_state or segment_count >= threshold_count:
+            return None
+        size_bytes = min(segment_count * segment_bytes, receiver_bytes)
+        free_bytes = size_bytes - unacknowledged_count * segment_bytes - unsent_bytes - self.get_buffered_size()
+        return TcpWindow(
+            size_bytes, free_bytes, min_round_trip_us / 1e6, (round_trip_us - min_round_trip_us) / 1e6, has_expired
+        )
 
     def set_unsent_limit(self, size: int) -> None:
         self.socket.setsockopt(socket.IPPROTO_TCP, TCP_NOTSENT_LOWAT, size)

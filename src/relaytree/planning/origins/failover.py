@@ -42,7 +42,7 @@ _MAX_TRIAL_BRANCH_COUNT = 50_000
 _RETURN_DELAY_S = 2 * MIN_RETENTION_S
 # A new link takes five times its delay until its first grant. From this delay on, it is connected before a failover.
 # The epoch of such early links precedes the verdict, so its step must be short.
-_MIN_FAILOVER_LINK_DELAY_MS, _MAX_FAILOVER_LINK_BRANCH_COUNT = 100.0, 5_000
+_MIN_FAILOVER_LINK_DELAY_MS, _MAX_FAILOVER_LINK_BRANCH_COUNT = 40.0, 5_000
 _EARLY_LINK_KBPS = 200  # It has to cover only heartbeats, but a smaller reservation takes longer to release.
 _FAILOVER_RETRY_INTERVAL_S = 2.0  # Of a silent channel whose successor lacks the capacity.
 # Its first trial is repeated about 1 s after its last frame. A stall is reported later than a disconnection.

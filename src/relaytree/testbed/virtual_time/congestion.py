@@ -2,7 +2,8 @@
 
 from collections import deque
 
-INITIAL_WINDOW_BYTES = 10 * 1448
+SEGMENT_BYTES = 1448
+INITIAL_WINDOW_BYTES = 10 * SEGMENT_BYTES
 MIN_RETRANSMISSION_TIMEOUT_S = 0.2
 
 
@@ -14,12 +15,17 @@ class CongestionWindow:
         self._acknowledgements: deque[tuple[float, int]] = deque()  # Arrival time and size.
         self._send_time_s = 0.0
 
-    def count_free_bytes(self, now_s: float) -> int:
+    def get_sizes(self, now_s: float) -> tuple[int, int]:
+        """Return the window and the unacknowledged bytes. As in Linux, only a write applies an idle period."""
         while self._acknowledgements and self._acknowledgements[0][0] <= now_s:
             size = self._acknowledgements.popleft()[1]
             self._unacknowledged_bytes -= size
             # As in Linux, the window grows to at most twice what the sender has used.
             self._window_bytes += max(0, min(size, 2 * self._max_unacknowledged_bytes - self._window_bytes))
+        return self._window_bytes, self._unacknowledged_bytes
+
+    def count_free_bytes(self, now_s: float) -> int:
+        self.get_sizes(now_s)
         if not self._unacknowledged_bytes and (timeout_count := int((now_s - self._send_time_s) / self._timeout_s)) > 0:
             self._window_bytes = max(INITIAL_WINDOW_BYTES, self._window_bytes >> timeout_count)
             self._max_unacknowledged_bytes = 0

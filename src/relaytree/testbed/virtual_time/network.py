@@ -120,6 +120,10 @@ class Flow:
         self._is_sender_blocked = limit_bytes <= len(self.unsent_data)
         return max(0, limit_bytes - len(self.unsent_data))
 
+    def get_window_sizes(self) -> tuple[int, int]:
+        """Return the congestion window and the unacknowledged bytes. Without slow start, both are 0."""
+        return (0, 0) if self._window is None else self._window.get_sizes(self._scheduler.now_s)
+
     def write_data(self, data: bytes) -> None:
         if self.buckets or self.unsent_data or len(data) > self._count_window_bytes():
             self.unsent_data += data

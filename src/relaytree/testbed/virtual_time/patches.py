@@ -32,6 +32,7 @@ from relaytree.controller.planner.worker_process import start_worker
 from relaytree.node.core.connections.incoming import IncomingLinkManager
 from relaytree.node.core.forwarding_core import ForwardingCore
 from relaytree.node.core.subscriptions.downstream import DownstreamManager
+from relaytree.node.io.connections import read_idle_restart_setting
 from relaytree.node.io.host_load import HostLoad, read_host_load
 from relaytree.node.io.tick import SchedulerTimes, read_scheduler_times
 from relaytree.runtime import logs
@@ -205,6 +206,7 @@ def _patch_product(scheduler: Scheduler) -> None:
             return HostLoad(scheduler.now_s - scheduler.current_process.cpu_time_s, 1.0)
         return HostLoad(cores.get_idle_time_s(), cores.count_runnable_processes())
 
+    _replace_function(read_idle_restart_setting, lambda: True)
     _replace_function(read_host_load, read_simulated_load)
     _replace_function(start_worker, start_inline_worker)
     _replace_function(read_scheduler_times, read_simulated_times)

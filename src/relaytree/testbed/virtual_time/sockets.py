@@ -13,6 +13,7 @@ from typing import Any, ClassVar, Self
 
 from relaytree.node.core.links.handshake import MANAGEMENT_MAGIC
 from relaytree.testbed.cluster_layout import ADVERTISED_PORT, LISTEN_PORT
+from relaytree.testbed.virtual_time.congestion import MIN_RETRANSMISSION_TIMEOUT_S, SEGMENT_BYTES
 from relaytree.testbed.virtual_time.network import RECEIVE_BUFFER_BYTES, SEND_BUFFER_BYTES, Endpoints, Flow, Network
 from relaytree.testbed.virtual_time.scheduler import Process
 
@@ -22,8 +23,10 @@ BYTE_CPU_TIME_S = 0.5e-9
 
 _TCP_NOTSENT_LOWAT = socket.IPPROTO_TCP, 25
 _LINGER, _ZERO_LINGER = (socket.SOL_SOCKET, socket.SO_LINGER), struct.pack("ii", 1, 0)
-# tcpi_last_data_sent, tcpi_last_data_recv, tcpi_rtt, tcpi_notsent_bytes, tcpi_min_rtt and tcpi_snd_wnd
-_TCP_INFO = struct.Struct("=44xI4xI12xI72xII76xI")
+# tcpi_rto, _snd_mss, _unacked, _last_data_sent, _last_data_recv, _rtt, _snd_ssthresh, _snd_cwnd, _notsent_bytes,
+# _min_rtt and _snd_wnd
+_TCP_INFO = struct.Struct("=8xI4xI4xI16xI4xI12xI4xII60xII76xI")
+_INFINITE_THRESHOLD = 2**31 - 1
 
 Address = tuple[str, int]
 
@@ -221,7 +224,13 @@ class VirtualSocket:
         now_s, output = self._scheduler.now_s, self._output
         ages_ms = [max(0, int(1000 * (now_s - time_s))) for time_s in (self._send_time_s, self._receive_time_s)]
         round_trip_us, window_bytes = int(2e6 * output.delay_s), max(0, RECEIVE_BUFFER_BYTES - output.unread_bytes)
-        return _TCP_INFO.pack(*ages_ms, round_trip_us, len(output.unsent_data), round_trip_us, window_bytes)
+        segment_count, unacknowledged_count = (-(-size // SEGMENT_BYTES) for size in output.get_window_sizes())
+        timeout_us = round_trip_us + int(1e6 * MIN_RETRANSMISSION_TIMEOUT_S)
+        values = timeout_us, SEGMENT_BYTES, unacknowledged_count, *ages_ms, round_trip_us
+        threshold_count = _INFINITE_THRESHOLD if segment_count else 0
+        return _TCP_INFO.pack(
+            *values, threshold_count, segment_count, len(output.unsent_data), round_trip_us, window_bytes
+        )
 
     def _raise_error(self) -> None:
         if error_number := errno.EBADF if self._descriptor < 0 else self._error_number:

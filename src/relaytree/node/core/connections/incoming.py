@@ -21,6 +21,7 @@ from relaytree.node.core.wire import (
     Heartbeat,
     Keepalive,
     LinkProtocolError,
+    Padding,
     Ping,
     decode_parent_message,
     is_end_of_frame,
@@ -178,7 +179,7 @@ class IncomingLinkManager:
                 self._handle_heartbeat(link, message, now_s)
             elif isinstance(message, FrameOffer):
                 former_frames.handle_offer(self._node, link, message)
-            else:
+            elif not isinstance(message, Padding):
                 self._upstreams.handle_message(link, message)
                 if not isinstance(message, Keepalive):
                     self._node.checks.request_check(now_s)

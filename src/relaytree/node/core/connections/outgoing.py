@@ -9,6 +9,7 @@ from relaytree.node.core.forwarding import overdrafts, paced_subscriptions, rate
 from relaytree.node.core.links.flush_kernels import finish_writes, start_writes
 from relaytree.node.core.links.heartbeats import MAX_SPARSE_PAUSE_S, SPARSE_DUE_PAUSE_S
 from relaytree.node.core.links.shaper import TOKEN_WAIT_DURATION_S, Connection, Shaper
+from relaytree.node.core.links.warm_up import PADDING_INTERVAL_S, WarmUp, create_warm_up
 from relaytree.node.core.state import NodeState, OutgoingLink
 from relaytree.node.core.subscriptions.downstream import DownstreamManager
 from relaytree.node.core.wire import (
@@ -40,6 +41,7 @@ class OutgoingLinkManager:
         self._epoch: int | None = None  # Until `handle_epoch` returns, the previous one.
         # The bucket of a deleted link is kept, so that deleting and adding a link gives no second burst.
         self._shapers: dict[int, Shaper] = {}
+        self._warm_ups: dict[OutgoingLink, WarmUp | None] = {}  # None: the next flush decides whether it needs one.
         self._index_active_links()
 
     def handle_epoch(self, have_rows_changed: bool, have_envelopes_changed: bool) -> None:
@@ -80,7 +82,7 @@ class OutgoingLinkManager:
         if link.is_balance_uncertain:
             link.shaper.bucket.tokens = min(0.0, link.shaper.bucket.refill_tokens(self._node.clock()))
         link.has_been_connected, link.is_balance_uncertain = True, False
-        link.receive_time_s = self._node.clock()
+        link.receive_time_s, self._warm_ups[link] = self._node.clock(), None
         return link
 
     def close_link(self, link: OutgoingLink) -> None:
@@ -103,10 +105,8 @@ class OutgoingLinkManager:
         """Handle the bytes `data[offset:end]`, which must never change. Raises `LinkProtocolError`."""
         link.receive_time_s = now_s + SPARSE_PING_DELAY_S if link.heartbeats.is_sparse else now_s
         if link not in self._node.active_outgoing_links:
-            self._node.active_outgoing_links[link] = None
-            self._index_active_links()
-            self._node.checks.request_check(now_s)
-        start_cpu_time_s = self._node.read_cpu_time_s()
+            self._activate_link(link, now_s)
+        start_cpu_time_s, downstream_count = self._node.read_cpu_time_s(), len(link.downstreams)
         while offset < end:
             if not link.parser.missing_size and data[offset] != MessageKind.CONTROL:
                 raise LinkProtocolError(f"a child sent a message of kind {data[offset]}; expected a control message")
@@ -118,7 +118,14 @@ class OutgoingLinkManager:
                 elif link.shaper.connection is not None:
                     link.shaper.connection.confirm_consumption(message.received_size)
                 self._downstreams.handle_message(link, message)
+        if len(link.downstreams) > downstream_count:
+            self._warm_ups[link] = None
         self._node.subscription_cpu_time_s += self._node.read_cpu_time_s() - start_cpu_time_s
+
+    def _activate_link(self, link: OutgoingLink, now_s: float) -> None:
+        self._node.active_outgoing_links[link] = None
+        self._index_active_links()
+        self._node.checks.request_check(now_s)
 
     def _deactivate_link(self, link: OutgoingLink) -> None:
         del self._node.active_outgoing_links[link]
@@ -145,6 +152,8 @@ class OutgoingLinkManager:
             link = links[target]
             if link.has_been_connected and row.limit_kbps < link.row.limit_kbps:
                 link.is_balance_uncertain = True
+            if row.limit_kbps > link.row.limit_kbps:
+                self._warm_ups.setdefault(link)
             if row is not link.row or have_envelopes_changed:
                 self._downstreams.apply_row(link, row)
 
@@ -156,6 +165,8 @@ class OutgoingLinkManager:
         """
         node, table = self._node, self._node.channel_table.ranges
         delay_s = self._release_held_frames(now_s) if node.holding_links else math.inf
+        if self._warm_ups:
+            delay_s = min(delay_s, self._queue_padding(now_s))
         links, rows, writes = self._links_by_address, self._rows, self._rows * WRITE_FIELD_COUNT
         end, row_count = start_writes(self._shaper_addresses, table.queues, now_s, writes, rows)
         buffers: list[Buffer] = []
@@ -187,6 +198,18 @@ class OutgoingLinkManager:
         if table.buffers:
             table.release_buffers()
         return delay_s
+
+    def _queue_padding(self, now_s: float) -> float:
+        """Return the delay until the next call."""
+        warm_ups, self._warm_ups = self._warm_ups, {}
+        for link, previous in warm_ups.items():
+            warm_up = previous or create_warm_up(link.shaper, bool(link.downstreams), now_s)
+            if warm_up is not None and link.row.limit_kbps and warm_up.queue_padding(now_s):
+                self._warm_ups[link] = warm_up
+                if link.shaper.queue and link not in self._node.active_outgoing_links:
+                    link.receive_time_s = now_s  # The target of an idle link sends no pings.
+                    self._activate_link(link, now_s)
+        return PADDING_INTERVAL_S if self._warm_ups else math.inf
 
     def _release_held_frames(self, now_s: float) -> float:
         """Return the delay until the next call."""

@@ -9,7 +9,7 @@ import math
 from collections import deque
 from collections.abc import Callable, Container, Mapping, Sequence
 from itertools import islice
-from typing import Protocol
+from typing import NamedTuple, Protocol
 
 from relaytree.model.rate_requests import Purpose
 from relaytree.model.sizing import BURST_DURATION_S, BURST_SIZE_BYTES, Load, compute_burst_kbit
@@ -57,6 +57,14 @@ MIN_LIVE_FRAGMENT_BYTES = 32768
 _LIVE_KINDS = MessageKind.FRAME, MessageKind.LIVE_FRAGMENT
 
 
+class TcpWindow(NamedTuple):
+    size_bytes: int  # The lower of the congestion window and the receiver's window.
+    free_bytes: int  # Without the bytes that are unsent or unacknowledged.
+    round_trip_s: float  # The lowest that the connection has had.
+    queue_delay_s: float  # The present round trip exceeds it by this much.
+    has_expired: bool  # The kernel has reduced the window, because the connection is idle.
+
+
 class Connection(Protocol):
     handle: int  # Identifies it to `Environment.send_writes`.
     # A write is divided into records of at most this size, each of which adds this overhead.
@@ -70,6 +78,9 @@ class Connection(Protocol):
 
     def get_buffered_size(self) -> int:
         """Return the accepted bytes that have not reached the kernel."""
+
+    def read_slow_start_window(self) -> TcpWindow | None:
+        """Return None if congestion has ended TCP's slow start."""
 
     def confirm_consumption(self, size: int) -> None:
         """Record that the peer's process has read the first `size` bytes that `send_buffers` accepted."""
@@ -113,13 +124,13 @@ class Shaper(ShaperState):
         # While the socket is the limit: the balance if it had accepted the whole backlog.
         self._unblocked_bucket = TokenBucket(clock())
         self._unsent_limit = MIN_UNSENT_BYTES
-        self._live_rate, self._live_burst_bytes, self._typical_burst_bytes = 0.0, math.inf, math.inf
+        self._live_rate, self.live_burst_bytes, self._typical_burst_bytes = 0.0, math.inf, math.inf
 
     def set_load(self, load: Load) -> None:
         """Set the summed load of the live channels, for which low-priority frames leave tokens."""
         self._live_rate = load[0] * 125
         self._typical_burst_bytes = compute_burst_kbit(load) * 125
-        self._live_burst_bytes = self._typical_burst_bytes + self._live_rate * JITTER_DURATION_S
+        self.live_burst_bytes = self._typical_burst_bytes + self._live_rate * JITTER_DURATION_S
 
     def set_rate(self, rate_kbps: int) -> None:
         if rate_kbps == self.rate_kbps:
@@ -324,7 +335,7 @@ class Shaper(ShaperState):
         A repair also takes the tokens that the link's spare rate repays within the recovery bound.
         """
         rate = self.bucket.rate
-        reserve_bytes = self._limit_reserve_bytes(self._live_burst_bytes, flush_interval_s)
+        reserve_bytes = self._limit_reserve_bytes(self.live_burst_bytes, flush_interval_s)
         if entry.priority is not Purpose.LIVE:
             return reserve_bytes
         keyframe_bytes = min(reserve_bytes, self._typical_burst_bytes) - self.replay_queue.missed_keyframe_bytes
@@ -333,7 +344,7 @@ class Shaper(ShaperState):
 
     def _add_fragments(self, budget: int, flush_interval_s: float, now_s: float) -> None:
         """Append requested frames to the backlog, as far as `budget` exceeds the backlog and their reserve."""
-        max_reserve_bytes = self._limit_reserve_bytes(self._live_burst_bytes, flush_interval_s)
+        max_reserve_bytes = self._limit_reserve_bytes(self.live_burst_bytes, flush_interval_s)
         while (entry := self.replay_queue.get_next_frame(now_s)) is not None and (frame := entry.frame) is not None:
             room = budget - self.backlog_bytes - FRAGMENT_HEADER_SIZE
             if room < max_reserve_bytes + len(frame) + MIN_FRAGMENT_BYTES:

@@ -5,17 +5,20 @@ Such a join starts as an *admission probe*: its frames flow, but no stream depen
 state           of a join that                           fails with           passes
 ADMITTED        has no reason for doubt
 DOUBTFUL        may exceed a capacity not yet measured   lasting evidence     without a backlog, or at its deadline
+                or a window in TCP's slow start
 ABOVE_CAPACITY  exceeds a measured capacity              a queue at that rate without a backlog
 """
 
 import math
 from collections.abc import Iterable
 
+from relaytree.model.admission import add_load
 from relaytree.model.refusal import Refusal
 from relaytree.model.sizing import REPLAY_DURATION_S
 from relaytree.node.core.links.bottleneck import MIN_FULL_BUSY_SHARE
 from relaytree.node.core.links.capacity import CapacityEstimator
 from relaytree.node.core.links.measured_capacity import INITIAL_PROBE_SHARE, REFUTATION_FACTOR
+from relaytree.node.core.links.warm_up import is_link_cold
 from relaytree.node.core.state import Channel, Downstream, IncomingLink, NodeState, Upstream
 from relaytree.node.core.subscriptions.trunk_shortages import check_shared_trunk
 from relaytree.node.core.wire import AdmissionNotice, AdmissionState, RequestKind
@@ -178,8 +181,13 @@ def add_downstream(node: NodeState, downstream: Downstream, is_child_probing: bo
     if not egress.measured.can_carry(egress.load_kbps, now_s):
         downstream.own_admission_state = AdmissionState.ABOVE_CAPACITY
         downstream.admission_time_s = max(downstream.admission_time_s, egress.measured.start_probe(now_s))
-    elif is_child_probing or _may_delay_sibling(node, downstream, now_s):
+    elif is_child_probing or _may_delay_sibling(node, downstream, now_s) or _meets_cold_link(downstream):
         downstream.own_admission_state = AdmissionState.DOUBTFUL
+
+
+def _meets_cold_link(downstream: Downstream) -> bool:
+    """The link's load does not include `downstream` yet."""
+    return is_link_cold(downstream.link.shaper, add_load(downstream.link.load, downstream.load))
 
 
 def _may_delay_sibling(node: NodeState, downstream: Downstream, now_s: float) -> bool:
@@ -221,8 +229,7 @@ def update_probes(node: NodeState, channels: Iterable[Channel], now_s: float) ->
             _update_upstream(node, channel.route.active, now_s)
         is_probing = bool(channel.admission_state)
         for downstream in channel.children.downstreams.values():
-            overtime_s = now_s - downstream.admission_time_s
-            if overtime_s >= (ADMISSION_PROBE_DURATION_S if node.overload.egress.lag_s else 0.0):
+            if downstream.own_admission_state and _has_downstream_passed(node, downstream, now_s):
                 downstream.own_admission_state = AdmissionState.ADMITTED
             if channel.is_healthy and downstream.admission_state < downstream.notified_admission_state:
                 downstream.notified_admission_state = downstream.admission_state
@@ -230,6 +237,13 @@ def update_probes(node: NodeState, channels: Iterable[Channel], now_s: float) ->
             is_probing |= bool(downstream.notified_admission_state)
         if not is_probing:
             node.probing_channels.pop(channel, None)
+
+
+def _has_downstream_passed(node: NodeState, downstream: Downstream, now_s: float) -> bool:
+    overtime_s, link = now_s - downstream.admission_time_s, downstream.link
+    if not 0 <= overtime_s < ADMISSION_PROBE_DURATION_S:
+        return overtime_s > 0
+    return not (node.overload.egress.lag_s or is_link_cold(link.shaper, link.load))
 
 
 def _update_upstream(node: NodeState, upstream: Upstream, now_s: float) -> None:
