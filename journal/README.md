@@ -46,6 +46,7 @@ at that time, so a later entry can replace its mechanism or its figures. The [ma
 - [The forwarding protocol: one reconciliation function, and what the simulation found](forwarding-protocol.md)
 - [Layers, and one owner for each part of a channel's state](state-owners.md)
 - [Moves end by acknowledgement](moves-by-acknowledgement.md)
+- [Cold links: padding against TCP's slow start](cold-links.md)
 - [Detecting a paused or isolated parent](silent-failures.md)
 - [Which missing frames a node waits for](missing-frames.md)
 - [Repairs after the loss of a relay or a site](repair-order.md)
