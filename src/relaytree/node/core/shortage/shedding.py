@@ -47,8 +47,7 @@ class LoadShedder:
 
     def record_own_slowdown(self, now_s: float) -> None:
         """The node's stalls end streams below it. No child can leave an origin, so the planner must know."""
-        self._shed_times_s[self._node.plan.index] = now_s
-        self._node.report_callback()
+        self._record_ending_streams(self._node.plan.index, now_s)
 
     def record_cpu_times(self, times: CpuTimes, now_s: float) -> None:
         """No node knows the excess of a full core or host, so each sheds a share of its channels while one is late.
@@ -161,6 +160,8 @@ class LoadShedder:
                 if upstream is channel.route.candidate:
                     self._upstreams.fail_overloaded_upstream(upstream, refusal)
                 elif upstream is channel.route.active and is_new(upstream, now_s):
+                    if upstream.is_repair:  # Running streams depend on it, and their gateway has nothing left to shed.
+                        self._record_ending_streams(upstream.link.source, now_s)
                     self._shed_channel(upstream, refusal)
 
     def _end_failed_probes(self, now_s: float) -> None:
@@ -192,6 +193,11 @@ class LoadShedder:
             self._node.avoid_link(link, AVOIDANCE_DURATION_S)
             self._shed_times_s[link.source] = now_s
         self._node.report_callback()
+
+    def _record_ending_streams(self, source: int, now_s: float) -> None:
+        if source not in self.list_shed_sources(now_s):
+            self._node.report_callback()
+        self._shed_times_s[source] = now_s
 
     def _leave_parent(self, upstream: Upstream, now_s: float) -> bool:
         """Start a repair, and keep `upstream` until it succeeds. Return False if that would only move the overload."""
