@@ -51,7 +51,7 @@ class NodeApi:
         self._revocations = Revocations(data_plane.plan, server.authorizer, self.confirmations, pool)
         self._publishing = publishing = PublishingService(data_plane, self._revocations.watch_publisher)
         self.schedule_switchover, self.get_video_states = publishing.schedule_switchover, publishing.get_video_states
-        self.used_numbers = publishing.used_numbers
+        self.used_numbers, server.find_stream_permission = publishing.used_numbers, publishing.find_upload_permission
         self._listeners: InputListeners | None = None
         pool.create_protocol = self._create_protocol = partial(StreamProtocol, server, self._open_stream)
         pool.requests.record_work = server.record_work = data_plane.record_deferrable_work

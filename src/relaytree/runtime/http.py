@@ -153,6 +153,8 @@ class HttpServer:
         self.authorizer, self.is_revoked = authorizer, authorizer.is_revoked
         # Returns False if the process has meanwhile learned what may change the answer. It may raise another error.
         self.confirm_error: Callable[[HttpError], Awaitable[bool]] | None = None
+        # Returns the permission of the open stream that a request to a `publish` route continues. It outlasts its token.
+        self.find_stream_permission: Callable[[web.Request], Permission | None] = lambda _request: None
         self._readiness_checks = [get_unready_reason]
         self._initial_status: dict[str, object] = {}
         self.limits = limits
@@ -377,7 +379,11 @@ class HttpServer:
             token = read_token(request.headers.get(hdrs.AUTHORIZATION, ""), request.rel_url)
             start_time_s = time.thread_time()
             try:
-                request[PERMISSION_KEY] = self.authorize_token(token, required_role, request.match_info.get("channel"))
+                if required_role == "publish" and (permission := self.find_stream_permission(request)) is not None:
+                    self._count_request(required_role)
+                else:
+                    permission = self.authorize_token(token, required_role, request.match_info.get("channel"))
+                request[PERMISSION_KEY] = permission
             finally:
                 request[_VERIFICATION_DURATION_KEY] = duration_s = time.thread_time() - start_time_s
                 if (connection := request.get_extra_info(LIMITS_KEY)) is not None:

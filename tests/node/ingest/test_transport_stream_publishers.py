@@ -11,6 +11,7 @@ from relaytree.model.topology import Channel
 from relaytree.node.ingest import channel_input, partial_uploads
 from relaytree.node.ingest.mpegts import NULL_PACKET, Segment
 from relaytree.node.ingest.stream_meter import StreamMeter
+from relaytree.runtime.config import hash_token
 from tests.node.ingest.test_mpegts import GOP, IDR_PICTURE, TABLES
 from tests.node.ingest.test_publishing import get_payloads, origin
 from tests.support.waiting import wait_until
@@ -86,6 +87,18 @@ async def test_next_range_gets_the_error_of_its_stream(origin):
     assert await put_part(origin, GOP, 5000) == 200
     assert await put_part(origin, GOP, 0) == 200
     assert await put_part(origin, GOP, 5000 + len(GOP)) == 409
+
+
+async def test_ranges_outlast_the_overlap_of_their_token_but_not_its_revocation(origin):
+    assert await put_part(origin, GOP, 0) == 200
+    origin.data_plane.rotate_credential("publish", hash_token("second"), 0.01)
+    await asyncio.sleep(0.02)
+    assert await put_part(origin, GOP, 0) == 401
+    assert await put_part(origin, GOP, len(GOP)) == 200
+    assert origin.data_plane.has_publisher
+    origin.data_plane.rotate_credential("publish", hash_token("third"), 0)
+    await wait_until(lambda: not origin.data_plane.has_publisher)
+    assert [await put_part(origin, GOP, 2 * len(GOP)) for _ in range(2)] == [401, 401]
 
 
 def list_descriptors(arrivals, is_padded):

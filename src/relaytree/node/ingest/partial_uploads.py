@@ -13,6 +13,7 @@ from aiohttp import hdrs, web
 from relaytree.node.ingest.channel_input import PUBLISHER_IDLE_TIMEOUT_S
 from relaytree.node.interface import FrameSource
 from relaytree.node.timing import MAX_UNREAD_DURATION_S
+from relaytree.runtime.authorization import Permission
 from relaytree.runtime.http import HANDLER_ERRORS, HttpError
 from relaytree.runtime.tasks import report_client_error, start_task
 
@@ -33,7 +34,8 @@ def parse_range_start(request: web.Request) -> int | None:
 class _Upload:
     """Its body ends after `PUBLISHER_IDLE_TIMEOUT_S` without data."""
 
-    def __init__(self, serve_body: ServeBody, source: FrameSource) -> None:
+    def __init__(self, serve_body: ServeBody, source: FrameSource, permission: Permission) -> None:
+        self.permission = permission
         self._chunks, self._source = asyncio.Queue[tuple[bytes, float]](1), source
         self._error: Exception | None = None
         self._task = start_task(self._serve_until_error(serve_body))
@@ -76,11 +78,22 @@ class PartialUploads:
         # Between two requests, by target and next offset. A proxy may use a new connection for each request.
         self._idle_uploads: dict[tuple[Hashable, int], tuple[_Upload, asyncio.TimerHandle]] = {}
 
+    def find_permission(self, target: Hashable, offset: int) -> Permission | None:
+        """Return that with which the upload to `target` began, if it has reached `offset`."""
+        upload, _ = self._idle_uploads.get((target, offset), (None, None))
+        return None if upload is None else upload.permission
+
     async def append_body(
-        self, target: Hashable, offset: int, read_chunk: ReadChunk, serve_body: ServeBody, source: FrameSource
+        self,
+        target: Hashable,
+        offset: int,
+        read_chunk: ReadChunk,
+        serve_body: ServeBody,
+        source: FrameSource,
+        permission: Permission,
     ) -> None:
         """Continue the upload to `target` that has reached `offset`, or else start one. Raise the upload's error."""
-        upload = self._remove_upload(target, offset) or _Upload(serve_body, source)
+        upload = self._remove_upload(target, offset) or _Upload(serve_body, source, permission)
         while (item := await read_chunk())[0]:
             await upload.write_chunk(*item)
             offset += len(item[0])

@@ -5,7 +5,7 @@ import math
 import socket
 import struct
 import time
-from collections.abc import Callable, Coroutine
+from collections.abc import Callable, Coroutine, Hashable
 from contextlib import ExitStack
 from functools import partial
 from typing import Any, NamedTuple, cast, get_args
@@ -39,7 +39,15 @@ from relaytree.node.ingest.used_numbers import UsedNumbersExchange
 from relaytree.node.interface import DataPlane, FrameSource
 from relaytree.node.requests import get_unready_reason, resolve_channel
 from relaytree.node.timing import CHECK_INTERVAL_S
-from relaytree.runtime.http import HANDLER_ERRORS, HttpError, create_json_response, describe_error, read_token
+from relaytree.runtime.authorization import Permission
+from relaytree.runtime.http import (
+    HANDLER_ERRORS,
+    PERMISSION_KEY,
+    HttpError,
+    create_json_response,
+    describe_error,
+    read_token,
+)
 from relaytree.runtime.input_limits import LIMITS_KEY
 from relaytree.runtime.request_bodies import feed_request_body
 from relaytree.runtime.tasks import start_task
@@ -48,6 +56,7 @@ _TIMER_RESOLUTION_S = 0.002
 _PREDECESSOR_ITERATION_COUNT = 8  # Of the event loop. They pass the end of a TLS session on to its handler.
 # tcpi_last_data_sent and tcpi_last_data_recv, which start when the connection is established.
 _TCP_INFO_AGES = struct.Struct("=44xI4xI")
+_IS_CONTINUATION_KEY = web.RequestKey("is_continuation", bool)  # An open upload has authorized the request.
 
 # Runs beside each request, with its token and the function that aborts it.
 CheckToken = Callable[[str, Callable[[HttpError], None]], Coroutine[None, None, None]]
@@ -85,6 +94,15 @@ class PublishingService:
 
     async def put_transport_stream(self, request: web.Request) -> web.Response:
         return await self._serve_request(request, is_transport_stream=True)
+
+    def find_upload_permission(self, request: web.Request) -> Permission | None:
+        """Implements `HttpServer.find_stream_permission`. A revocation ends the upload, which then answers 401."""
+        if (offset := parse_range_start(request)) is None:
+            return None
+        channel = self._data_plane.plan.channel_indexes.get(request.match_info["channel"])
+        permission = self._partial_uploads.find_permission(_get_upload_target(request, channel), offset)
+        request[_IS_CONTINUATION_KEY] = permission is not None
+        return permission
 
     async def serve_listener_stream(self, channel_name: str, role: Role, sender: Sender, feed_body: FeedBody) -> None:
         """Publish MPEG-TS whose chunks need not wait for the rest of a picture. Raise a request's errors."""
@@ -155,8 +173,10 @@ class PublishingService:
         if (offset := parse_range_start(request)) is None:
             with self._poller.poll_connection(request.get_extra_info(LIMITS_KEY), source):
                 return await serve_body(partial(feed_request_body, request))
-        target = channel, request.raw_path, request.headers.get(hdrs.AUTHORIZATION)
-        await self._partial_uploads.append_body(target, offset, partial(_read_timed_chunk, request), serve_body, source)
+        target, read_chunk = _get_upload_target(request, channel), partial(_read_timed_chunk, request)
+        if request.get(_IS_CONTINUATION_KEY) and self._partial_uploads.find_permission(target, offset) is None:
+            raise HttpError(408, "request_timeout", f"the upload at offset {offset} has ended or continued meanwhile")
+        await self._partial_uploads.append_body(target, offset, read_chunk, serve_body, source, request[PERMISSION_KEY])
         return create_json_response({})
 
     async def _read_predecessor(self, channel: int, role: Role) -> None:
@@ -331,6 +351,11 @@ class PublishingService:
         if channel_input.deadline_s < math.inf:
             delay_s = channel_input.deadline_s - now_s + _TIMER_RESOLUTION_S
             self._timers[channel] = asyncio.get_running_loop().call_later(delay_s, self._update_input, channel)
+
+
+def _get_upload_target(request: web.Request, channel: int | None) -> Hashable:
+    """It contains the token, so only its holder can continue the upload."""
+    return channel, request.raw_path, request.headers.get(hdrs.AUTHORIZATION)
 
 
 def _read_transfer_times_s(request: web.Request) -> tuple[float, float]:
