@@ -153,7 +153,7 @@ class HttpServer:
         self.authorizer, self.is_revoked = authorizer, authorizer.is_revoked
         # Returns False if the process has meanwhile learned what may change the answer. It may raise another error.
         self.confirm_error: Callable[[HttpError], Awaitable[bool]] | None = None
-        # Returns the permission of the open stream that a request to a `publish` route continues. It outlasts its token.
+        # Returns the permission of the open stream that a `publish` request continues. It outlasts its token.
         self.find_stream_permission: Callable[[web.Request], Permission | None] = lambda _request: None
         self._readiness_checks = [get_unready_reason]
         self._initial_status: dict[str, object] = {}

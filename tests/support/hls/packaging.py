@@ -33,8 +33,10 @@ def list_pictures(duration_s, fps=25.0, gop=50, start_s=1.4):
 class Origin:
     """Channels 0 and 1 are renditions of a program."""
 
-    def __init__(self, keyframe_interval_s=2, program_names=("sport", "sport"), fps=25):
-        self._plan, self.programs, self._declaration = NodePlan("origin"), {}, (500, fps, keyframe_interval_s, 8)
+    def __init__(self, keyframe_interval_s=2, program_names=("sport", "sport"), fps=25, second_interval_s=None):
+        self._plan, self.programs = NodePlan("origin"), {}
+        intervals_s = keyframe_interval_s, second_interval_s or keyframe_interval_s
+        self._declarations = [(500, fps, interval_s, 8) for interval_s in intervals_s]
         self.apply_programs(program_names)
         self.numberings = [
             SegmentNumbering(self._plan, channel, self.programs, lambda: self._now_us) for channel in (0, 1)
@@ -43,8 +45,8 @@ class Origin:
 
     def apply_programs(self, program_names):
         channels = tuple(
-            Channel(name, 0, *self._declaration, program=program)
-            for name, program in zip(("high", "low"), program_names, strict=True)
+            Channel(name, 0, *declaration, program=program)
+            for name, declaration, program in zip(("high", "low"), self._declarations, program_names, strict=True)
         )
         directory = encode_directory(Directory((Node("origin", 0, "origin", 1),), channels))
         self._plan.apply_update(NodeUpdate((self._plan.epoch or 0) + 1, "hash", None, directory=directory))

@@ -1,11 +1,12 @@
 """Where an origin cuts a channel into HLS segments and parts, and which numbers they get (sans-I/O).
 
 A *timeline* is a run of continuous timestamps, with one discontinuity index. The renditions of a program share it: the
-first to reach a segment boundary records it, and the others follow. An audio-only rendition records none beside one
-with video, which could not follow. While an origin stays active its numbers are consecutive. One that becomes active
-starts both counters at its wall clock, which advances faster than any counter, or else above the latest number that
-another origin has reported. So it waits for no predecessor, and repeats no number of one that a partition keeps
-running. See journal/hls-numbering.md.
+first to reach a segment boundary records it, and the others follow. Beside a rendition with video, which could not
+follow, an audio-only one records no boundary, and begins no segment before the video's, whatever its duration.
+
+While an origin stays active its numbers are consecutive. One that becomes active starts both counters at its wall
+clock, which advances faster than any counter, or else above the latest number that another origin has reported. So it
+waits for no predecessor, and repeats no number of one that a partition keeps running. See journal/hls-numbering.md.
 """
 
 import math
@@ -217,7 +218,9 @@ class SegmentNumbering:
         program = self._programs.setdefault(self._program_name, Program())
         self._publisher, self._step_s, self._max_step_s = publisher, 0.0, _MAX_FIRST_STEP_S
         self._keyframe_intervals_s.clear()
-        self._keyframe_intervals_s.append(definition.keyframe_interval_s)
+        # A program's audio often declares the video's interval, which would shorten its segments until the video joins.
+        is_audio_rendition = self._description.is_audio_only and bool(definition.program)
+        self._keyframe_intervals_s.append(0.0 if is_audio_rendition else definition.keyframe_interval_s)
         timeline = program.timeline
         if timeline is not None and timeline.epoch < plan.get_assignment(self._channel).epoch:
             timeline = None  # Another origin may have numbered the channel since then.
@@ -227,7 +230,7 @@ class SegmentNumbering:
                 timeline = None  # The counters of its new program are behind its own.
             self._program = program
         if previous is None or timeline is None:
-            self._target_duration_s = select_target_duration_s(definition.keyframe_interval_s)
+            self._target_duration_s = self._select_target_duration_s()
         self._part_target_us = _select_part_target_us(definition.fps if self._description.width else 0.0)
         if timeline is not None and self._can_join(timeline, time_us):
             self._position_s = timeline.find_position_s(self._timestamp_s)
@@ -251,6 +254,14 @@ class SegmentNumbering:
     def _get_program_name(self) -> str:
         definition = self._plan.directory.channels[self._channel]
         return definition.program or definition.name
+
+    def _select_target_duration_s(self) -> int:
+        """All renditions of a program have the same (RFC 8216, 6.2.4): that of the longest `keyframe_interval_s`."""
+        channels = self._plan.directory.channels
+        renditions = [definition := channels[self._channel]]
+        if definition.program:
+            renditions += [each for each in channels if each.program == definition.program and not each.is_removed]
+        return select_target_duration_s(max(rendition.keyframe_interval_s for rendition in renditions))
 
     def _has_video(self, timeline: _Timeline) -> bool:
         """Return whether a rendition with video has begun a segment of `timeline` recently."""
@@ -291,12 +302,13 @@ class SegmentNumbering:
         duration_s = self._position_s - self._segment_position_s
         if duration_s < _ROUNDING_TOLERANCE_S:
             return False
-        if duration_s + self._step_s > self._get_max_duration_s():
-            return True
         if self._follows_video():
             assert self._timeline is not None
             boundary_s = self._timeline.estimate_boundary_s(self._segment_index + 1, self._target_duration_s)
-            return is_keyframe and self._position_s + self._step_s / 2 >= boundary_s
+            is_keyframe_overdue = duration_s > 2 * self._target_duration_s  # As in a backlog without tables.
+            return (is_keyframe or is_keyframe_overdue) and self._position_s >= boundary_s - _ROUNDING_TOLERANCE_S
+        if duration_s + self._step_s > self._get_max_duration_s():
+            return True
         if (boundary := self._find_next_boundary()) is not None:
             if is_keyframe:
                 return self._position_s >= boundary.position_s - _ALIGNMENT_TOLERANCE_S

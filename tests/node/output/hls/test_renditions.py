@@ -1,14 +1,16 @@
 """Programs and codecs, from an origin's numbering to an edge's playlists, with the clips of real encoders."""
 
+import math
 import shutil
 
 import pytest
 
 from relaytree.node.core.buffers.segment_history import SegmentHistory, take_section
 from relaytree.node.interface import HistoryOutline
+from relaytree.node.output.hls.fmp4_muxer import Muxer
 from relaytree.node.output.hls.packager import Packager
 from relaytree.node.output.hls.playlists import render_multivariant_playlist
-from relaytree.node.stamps import split_frame
+from relaytree.node.stamps import NO_AUDIO_TRACK, split_frame
 from tests.support.hls import sources
 from tests.support.hls.clients import check_recordings, parse_playlist
 from tests.support.hls.packaging import Origin, Picture, create_packager, list_pictures, read_resource, record_edge
@@ -82,6 +84,48 @@ def test_audio_only_rendition_stays_aligned_with_video_that_joins_later(clips, v
     audio_times_us = {stamp.segment_index: stamp.time_us for stamp in audio_stamps}
     offsets_us = [stamp.time_us - audio_times_us[stamp.segment_index] for stamp in video_stamps[1:-1]]
     assert max(map(abs, offsets_us)) < 400_000, offsets_us
+
+
+def publish_program(origin, clips, gop, audio_keyframe_step, audio_lag_s, end_times_s, start_time_s=0.0):
+    """Every `gop`th picture and every `audio_keyframe_step`th audio packet is a keyframe. Both start at timestamp 0."""
+    origin.publishers, events = [object(), object()], []
+    for channel, (step_s, keyframe_step) in enumerate(((0.04, gop), (0.35, audio_keyframe_step))):
+        payload = next(frame.payload for frame in clips[channel] if frame.is_keyframe)
+        for index in range(math.ceil(end_times_s[channel] / step_s)):
+            picture = Picture(index * step_s, not index % keyframe_step)
+            events.append((start_time_s + picture.timestamp_s + channel * audio_lag_s, channel, picture, payload))
+    for time_s, channel, picture, payload in sorted(events):
+        origin.publish(picture, time_s, channel, payload=payload)
+
+
+@pytest.mark.parametrize("audio_lag_s", [-1.5, 0.5])
+@pytest.mark.parametrize(
+    ("gop", "audio_keyframe_step", "audio_interval_s"),
+    [(20, 1, None), (60, 1, None), (62, 3, None), (50, 2, None), (40, 3, None), (100, 1, 1), (50, 1, 4)],
+)
+def test_audio_only_rendition_does_not_drift_from_the_video(
+    clips, gop, audio_keyframe_step, audio_interval_s, audio_lag_s
+):
+    origin = Origin(keyframe_interval_s=gop / 25, second_interval_s=audio_interval_s)
+    publish_program(origin, clips, gop, audio_keyframe_step, audio_lag_s, (120, 120))
+    video_stamps, audio_stamps = map(list_segment_stamps, origin.frames)
+    assert len({stamp.target_duration_s for stamp in video_stamps + audio_stamps}) == 1
+    assert abs(len(video_stamps) - len(audio_stamps)) <= 1
+    for video, audio in list(zip(video_stamps, audio_stamps, strict=False))[2:]:
+        assert video.segment_index == audio.segment_index
+        assert -10_000 <= audio.time_us - video.time_us <= 450_000 + 350_000 * audio_keyframe_step
+    assert all(segment.is_independent for segment in create_warm_packager(origin.frames[1])._window.segments)
+
+
+@pytest.mark.parametrize(
+    "audio_end_s", [6.0, pytest.param(6.5, marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason="AR1"))]
+)
+def test_video_has_no_gap_after_a_reconnection_beside_audio(clips, audio_end_s):
+    origin = Origin()
+    publish_program(origin, clips, 50, 1, 0.1, (5.99, audio_end_s))
+    publish_program(origin, clips, 50, 1, 0.1, (6, 6), start_time_s=7)
+    indexes = [stamp.segment_index for stamp in list_segment_stamps(origin.frames[0])]
+    assert indexes == list(range(indexes[0], indexes[0] + 6))
 
 
 def create_cold_packager(frames):
@@ -173,3 +217,10 @@ def test_placeholder_has_an_initialization_section_that_exists(clips):
     packager = create_warm_packager(origin.frames[0])
     segments = parse_playlist(read_resource(packager, "media-fmp4.m3u8").decode()).segments
     assert segments[0].gap_tag and read_resource(packager, segments[0].init_section.uri)
+
+
+def test_initialization_section_is_the_same_from_every_keyframe_of_intra_refresh(tmp_path):
+    options = f"{VIDEO_OPTIONS} -g 25 -intra-refresh 1 -vf setsar=4/3 -an"
+    frames = sources.split_clip(sources.encode_clip(tmp_path / "clip.ts", 3, options, "160x96"))
+    sections = [Muxer(frame.payload, NO_AUDIO_TRACK).initialization for frame in frames if frame.is_keyframe]
+    assert len(sections) == 3 and len(set(sections)) == 1 and b"pasp" in sections[0]

@@ -54,7 +54,7 @@ class Muxer:
         video_samples, audio_samples = [], []
         if pid != audio_track.pid:
             media = tables + b"".join(packet for packet in split_packets(keyframe_part) if read_pid(packet) == pid)
-            self._source = av.open(io.BytesIO(media), format="mpegts", options={"skip_frame": "nokey"})
+            self._source = av.open(io.BytesIO(media), format="mpegts")
             self._video = next((stream for stream in self._source.streams.video if stream.id == pid), None)
             if self._video is None or self._video.cctx is None or self._video.cctx.name not in _STREAM_TYPES:
                 raise ValueError(f"PID {pid} has an unknown video codec; expected H.264 or H.265")
