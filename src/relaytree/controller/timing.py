@@ -41,6 +41,9 @@ SLOW_PROBER_TIMEOUT_S = 1.5 * DATA_PROBE_TIMEOUT_S
 # The interval of return probes. A probe round that lasts longer will probably end in a verdict.
 SCAN_INTERVAL_S = 4 * TICK_INTERVAL_S
 PROBE_ROUND_INTERVAL_S = 2.5 * SCAN_INTERVAL_S  # Between the starts of two probe rounds of one site.
+DISPROVED_SUSPICION_INTERVAL_S = (
+    4 * PROBE_ROUND_INTERVAL_S
+)  # From a successful probe of a lasting suspicion to the next.
 RETURN_HOLD_S = 2 * SCAN_INTERVAL_S  # Probes that start this soon after a trunk's return cannot make it lost again.
 SITE_RETURN_TIMEOUT_S = 2 * PROBE_ROUND_INTERVAL_S  # The first edge of a large lost site awaits the others this long.
 QUICK_RETURN_DURATION_S = 3 * PROBE_ROUND_INTERVAL_S  # A return within this time of its verdict means overload.

@@ -72,7 +72,7 @@ class NodeReport(msgspec.Struct, omit_defaults=True, tag=True, gc=False):
     closed_sources: list[int] = []
     # Sources that the node requires and that are silent or refuse connections.
     suspected_sources: list[int] = []
-    # Sources in other sites whose sparse links are quieter than their channels explain. They are only probed.
+    # Sources in other sites whose links are silent, but not for long enough to be suspected. They are only probed.
     quiet_sources: tuple[int, ...] = ()
     # By source: the measured delay of each incoming link that is slower than its hop_delay_ms.
     slow_sources_ms: dict[int, float] = {}

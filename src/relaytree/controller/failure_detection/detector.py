@@ -27,6 +27,7 @@ from typing import NamedTuple
 from relaytree.controller.failure_detection.crash_checks import CrashChecks
 from relaytree.controller.failure_detection.delay_checks import DelayChecks
 from relaytree.controller.failure_detection.failover_trunks import list_failover_trunks
+from relaytree.controller.failure_detection.leader_silence import LeaderSilence
 from relaytree.controller.failure_detection.link_failures import LinkFailures
 from relaytree.controller.failure_detection.probe_router import ProbeRouter, ProbeState
 from relaytree.controller.failure_detection.site_partitions import SitePartitions
@@ -36,9 +37,9 @@ from relaytree.controller.failure_detection.timeout_scales import SitePair, Time
 from relaytree.controller.timing import (
     DATA_PROBE_TIMEOUT_S,
     DISCONNECTION_TIMEOUT_S,
+    DISPROVED_SUSPICION_INTERVAL_S,
     FIRST_CONNECTION_TIMEOUT_S,
     MAX_LEADER_SILENCE_S,
-    MIN_LEADER_SILENCE_S,
     PING_TIMEOUT_S,
     PROBE_ROUND_INTERVAL_S,
     QUICK_RETURN_DURATION_S,
@@ -46,6 +47,7 @@ from relaytree.controller.timing import (
     SCAN_INTERVAL_S,
     SITE_PING_DELAY_S,
     SLOW_PROBER_TIMEOUT_S,
+    TICK_INTERVAL_S,
     TRUNK_CHECK_INTERVAL_S,
     TRUNK_CHECK_TIMEOUT_S,
 )
@@ -61,6 +63,7 @@ EXTRA_WITNESS_COUNT = 3
 MAX_TRUNK_CHECKS_PER_SCAN = 10
 MAX_DETOUR_TRUNK_COUNT = 10
 MIN_SUSPECTING_SITE_COUNT = 2
+MIN_WITNESS_DURATION_MULTIPLE = 2  # A pending probe counts as failed only after this multiple of the witness's time.
 
 _SUCCESS = ProbeOutcome.SUCCESS
 _ANSWERED_OUTCOMES = (ProbeOutcome.SUCCESS, ProbeOutcome.FAILURE)
@@ -79,6 +82,7 @@ class _ProbeRoundKey(NamedTuple):
 
     site: int
     has_long_timeouts: bool
+    is_concurrent: bool = False  # For a further suspect, which the site's running or latest probe round lacks.
 
 
 @dataclass
@@ -109,14 +113,43 @@ class _ProbeRound:
     def is_complete(self) -> bool:
         return self.is_complete_without(frozenset())
 
-    def is_complete_without(self, failed_suspects: Collection[int | None]) -> bool:
+    def is_complete_without(self, failed_suspects: Collection[int | None], is_node_verdict: bool = False) -> bool:
+        """`is_node_verdict`: omit the probes of peers that have answered a ping, which cannot make a node lost."""
         if not all(ping.is_complete or node in self.unawaited_nodes for node, ping in self.pings.items()):
             return False
         pings = (*self.pings.values(), *self.prober_pings)
         # A prober that answered no ping will not answer its probe either.
         silent_nodes = {ping.node for ping in pings if ping.is_complete and ping.outcome not in _ANSWERED_OUTCOMES}
         cases = [case for case in self.cases if case.probe.peer not in silent_nodes.intersection(failed_suspects)]
-        return all(probe.is_complete or probe.node in silent_nodes for case in cases for probe in filter(None, case))
+        live_nodes = {ping.node for ping in pings if is_node_verdict and ping.outcome in _ANSWERED_OUTCOMES}
+        return all(
+            probe.is_complete or probe.node in silent_nodes or probe.peer in live_nodes
+            for case in cases
+            for probe in filter(None, case)
+        )
+
+    def is_probing_node(self, node: int) -> bool:
+        """Return whether `node` is a suspect, or its ping has no answer yet, which makes it lost with a suspect."""
+        ping = self.pings.get(node)
+        is_silent = ping is not None and (not ping.is_complete or ping.outcome == ProbeOutcome.NO_ANSWER)
+        return is_silent or any(case.probe.peer == node for case in self.cases)
+
+    def have_trunk_probes_expired(self, case: _Case, now_s: float) -> bool:
+        """A prober on a contended host extends its timeout by an estimate, which can exceed the frontend's deadline.
+
+        The witness's probe measures the actual delay there, and the probers' pings show that a success would arrive.
+        """
+        probe, trunk_probe, witness_probe = case
+        if trunk_probe is None or witness_probe is None or witness_probe.outcome != _SUCCESS:
+            return False
+        pings = {ping.node: ping for ping in self.prober_pings}
+        return now_s >= self.start_time_s + MIN_WITNESS_DURATION_MULTIPLE * witness_probe.duration_s and all(
+            each.outcome != _SUCCESS
+            and (ping := pings.get(each.node)) is not None
+            and ping.outcome in _ANSWERED_OUTCOMES
+            and now_s >= self.start_time_s + each.timeout_s + ping.duration_s + TICK_INTERVAL_S
+            for each in (probe, trunk_probe)
+        )
 
     def have_most_pings_expired(self) -> bool:
         """A frontend's estimate of some round trips, and so their timeout, is too long."""
@@ -145,7 +178,7 @@ class FailureDetector:
     ) -> None:
         self.lost_nodes: frozenset[int] = frozenset()
         self.lost_trunks: frozenset[SitePair] = frozenset()
-        self._scales = TimeoutScales()
+        self._scales, self._leader_silence = TimeoutScales(), LeaderSilence()
         self.has_child_in_site: Callable[[int, int], bool] = lambda _node, _site: False
         self._node_verdict_time_s = -math.inf
         self._router, self._random, self._frontend_sites = router, random_generator, frontend_sites
@@ -157,10 +190,13 @@ class FailureDetector:
         self._trunk_return_times_s: dict[SitePair, float] = {}
         self._cut_report_times_s: dict[SitePair, float] = {}
         self._suspicions: dict[int, list[int]] = {}  # Sources by reporter.
+        # By (reporter, source): the suspicions that predate a return or a successful probe, and when to probe them.
+        self._outdated_suspicions: dict[tuple[int, int], float] = {}
         self._silences: dict[tuple[int, int | None], float] = {}  # Times, by the arguments of `record_silent_nodes`.
         self._blocked_reporters: set[int] = set()
+        self._unserved_reporters: set[int] = set()
         self._partitions = SitePartitions(self._start_data_probe, self._choose_remote_witness, self._is_in_service)
-        self.link_failures = LinkFailures()
+        self.link_failures = LinkFailures(self._start_data_probe)
         self.crash_checks = CrashChecks(self._start_witness_probe)
         self.successor_checks = SuccessorChecks(self._start_origin_ping, self._start_trunk_probe)
         self.delay_checks = DelayChecks(self._start_delay_probe)
@@ -169,6 +205,7 @@ class FailureDetector:
         self._first_connection_deadlines_s: dict[int, float] = {}
         self._probe_rounds: dict[_ProbeRoundKey, _ProbeRound] = {}
         self._next_probe_round_times_s: dict[_ProbeRoundKey, float] = {}
+        self._latest_probe_rounds: dict[_ProbeRoundKey, _ProbeRound] = {}  # Running or complete.
         # Pings with long timeouts that outlast their probe round, with the nodes of its verdict.
         self._pending_site_pings: dict[ProbeState, set[int]] = {}
         self._return_pings: dict[int, ProbeState] = {}
@@ -241,10 +278,15 @@ class FailureDetector:
         """Lengthen the timeouts of the probes from and to `node`, whose event loop runs `lag_s` late."""
         self._scales.raise_scale(node, PROBE_LAG_MULTIPLE * lag_s / PING_TIMEOUT_S)
 
-    def set_suspicions(self, reporter: int, sources: list[int], is_blocked: bool = False) -> None:
-        """`is_blocked`: the reporter has viewers of a channel that no parent has admitted."""
+    def set_suspicions(
+        self, reporter: int, sources: list[int], is_blocked: bool = False, is_unserved: bool = False
+    ) -> None:
+        """`is_unserved`: the reporter has viewers without live data. `is_blocked`: no parent has admitted them."""
+        (self._unserved_reporters.add if is_unserved and sources else self._unserved_reporters.discard)(reporter)
         self._has_new_suspicion |= bool(is_blocked and sources) and reporter not in self._blocked_reporters
         (self._blocked_reporters.add if is_blocked and sources else self._blocked_reporters.discard)(reporter)
+        for source in set(self._suspicions.get(reporter, ())).difference(sources):
+            self._outdated_suspicions.pop((reporter, source), None)
         if sources:
             self._has_new_suspicion |= sources != self._suspicions.get(reporter)
             self._suspicions[reporter] = sources
@@ -273,9 +315,9 @@ class FailureDetector:
         self.successor_checks.clear_results(now_s)
         self.delay_checks.check_paths(frozenset(), now_s)
         self._scales.decay_scales(now_s)
-        if MIN_LEADER_SILENCE_S <= leader_silence_s <= MAX_LEADER_SILENCE_S:
+        if self._leader_silence.is_election_likely(leader_silence_s, now_s):
             self.set_lost(lost_nodes, lost_trunks)
-            self.advance_probes(now_s)
+            self.advance_probes(now_s, is_leader=False)
             self.set_lost(lost_nodes, lost_trunks)
         else:
             self.discard_probes(now_s)
@@ -286,19 +328,20 @@ class FailureDetector:
             probes.clear()
         self._site_returns.answer_times_s.clear()
         self._partitions.clear_verdicts()
-        self.link_failures.retain_suspected_links({})
+        self._outdated_suspicions.clear()
+        self.link_failures.evaluate_checks({}, now_s)
         self.crash_checks.check_nodes(frozenset(), now_s)
         self._detour_checks.clear()
         self._failover_checks.clear()
         self._check_probes.clear()
         self._check_probe_rounds.clear()
 
-    def advance_probes(self, now_s: float) -> None:
+    def advance_probes(self, now_s: float, is_leader: bool = True) -> None:
         """Evaluate complete probes and start new ones."""
         self._router.abandon_silent_frontends(now_s)
         self._evaluate_return_probes(now_s)
         self._apply_cut_reports(now_s)
-        self._partitions.evaluate_checks(self._blocked_reporters, now_s)
+        self._partitions.evaluate_checks(self._blocked_reporters, self._unserved_reporters, now_s)
         unpinged_nodes = self.lost_nodes - self._return_pings.keys() - self._site_returns.answer_times_s.keys()
         for node in filter(self._router.is_connected, unpinged_nodes):
             self._return_pings[node] = self._start_ping(node, now_s)
@@ -324,8 +367,10 @@ class FailureDetector:
                 self._record_lost_nodes(self._probe_rounds.pop(key).pings.keys() - probe_round.returned_nodes, now_s)
             elif probe_round.is_complete_without(failed_suspects):
                 self._evaluate_nodes(self._probe_rounds.pop(key), failed_suspects, now_s)
-                self._evaluate_links(probe_round)
-        self.link_failures.retain_suspected_links(self._suspicions)
+                self._record_disproved_suspicions(probe_round, now_s)
+            elif probe_round.is_complete_without(failed_suspects, is_node_verdict=True):
+                self._evaluate_nodes(probe_round, failed_suspects, now_s)
+        self.link_failures.evaluate_checks(self._suspicions, now_s)
         self._evaluate_detour_checks(now_s)
         self._evaluate_failover_checks(now_s)
         is_scan_due = now_s >= self._next_scan_time_s
@@ -333,7 +378,8 @@ class FailureDetector:
             self._next_scan_time_s = now_s + SCAN_INTERVAL_S * self.timeout_scale
             self._scales.decay_scales(now_s)
             self._evaluate_trunk_checks(now_s)
-            self._start_trunk_checks(now_s)
+            if is_leader:  # A check outlasts an election.
+                self._start_trunk_checks(now_s)
             self._start_return_probes(now_s)
             self.crash_checks.check_nodes(set(filterfalse(self._router.is_connected, self.lost_nodes)), now_s)
         if is_scan_due or self._has_new_suspicion:
@@ -348,12 +394,13 @@ class FailureDetector:
             for reporter in filter(self._is_available, self._suspicions)
             for source in filter(self._is_available, self._suspicions[reporter])
             if nodes[source].site == nodes[reporter].site
+            and (reporter in self._blocked_reporters or (reporter, source) not in self._outdated_suspicions)
         ]
         return sorted(self._random.sample(pairs, len(pairs)), key=lambda pair: pair[0] not in self._blocked_reporters)
 
     def _choose_remote_witness(self, node: int) -> int | None:
         site = self._topology.nodes[node].site
-        witness = self._choose_witness(site, excluded_site=site)
+        witness = self._choose_witness(site, excluded_site=site, is_nearest_preferred=True)
         return None if witness is None or self._topology.nodes[witness].site == site else witness
 
     def _apply_cut_reports(self, now_s: float) -> None:
@@ -373,7 +420,9 @@ class FailureDetector:
             if self._is_available(reporter):
                 reporter_site = nodes[reporter].site
                 for source in filter(self._is_in_service, sources):
-                    if (nodes[source].site, reporter_site) not in self.lost_trunks:
+                    is_due = now_s >= self._outdated_suspicions.get((reporter, source), now_s)
+                    is_due |= reporter in self._blocked_reporters
+                    if is_due and (nodes[source].site, reporter_site) not in self.lost_trunks:
                         suspects = candidates.setdefault(self._get_probe_round_key(source), {})
                         # A random choice, so that one unresponsive reporter cannot block a verdict.
                         if (source, reporter_site) not in suspects or self._random.random() < 0.5:
@@ -396,12 +445,27 @@ class FailureDetector:
             if len(suspects) < MAX_SUSPECTS_PER_PROBE_ROUND and all(source != node for source, _ in suspects):
                 suspects[node, nodes[node].site] = self._choose_remote_witness(node)
         for key, suspects in candidates.items():
-            if key not in self._probe_rounds and now_s >= self._next_probe_round_times_s.get(key, 0.0):
-                self._next_probe_round_times_s[key] = now_s + PROBE_ROUND_INTERVAL_S * self.timeout_scale
-                pairs = [(source, reporter) for (source, _), reporter in suspects.items()]
-                self._start_probe_round(key, pairs, key not in suspected_keys, now_s)
-            if key in silent_keys and key in self._probe_rounds:
-                self._probe_rounds[key].is_site_silent = True
+            keys = key, key._replace(is_concurrent=True)
+            pairs = [(source, reporter) for (source, _), reporter in suspects.items()]
+            busy_keys = [each for each in keys if not self._is_probe_round_due(each, now_s)]
+            if busy_keys:
+                pairs = self._select_further_suspects(pairs, busy_keys)
+            if pairs and (free_key := next((each for each in keys if each not in busy_keys), None)):
+                self._start_probe_round(free_key, pairs, key not in suspected_keys, now_s)
+            for each in self._probe_rounds.keys() & keys if key in silent_keys else ():
+                self._probe_rounds[each].is_site_silent = True
+
+    def _is_probe_round_due(self, key: _ProbeRoundKey, now_s: float) -> bool:
+        return key not in self._probe_rounds and now_s >= self._next_probe_round_times_s.get(key, 0.0)
+
+    def _select_further_suspects(
+        self, pairs: list[tuple[int, int | None]], busy_keys: list[_ProbeRoundKey]
+    ) -> list[tuple[int, int | None]]:
+        """A second fault must not wait for the probes of the first. Many suspects mean overload, and do wait."""
+        if not busy_keys[0].is_concurrent and len(dict(pairs)) > MAX_SUSPECTS_PER_PROBE_ROUND:
+            return []
+        probe_rounds = [self._latest_probe_rounds[key] for key in busy_keys if key in self._latest_probe_rounds]
+        return [pair for pair in pairs if not any(each.is_probing_node(pair[0]) for each in probe_rounds)]
 
     def _take_silences(self, now_s: float) -> Iterator[tuple[int, int]]:
         """Yield each recently silent node with a prober in another site."""
@@ -433,16 +497,21 @@ class FailureDetector:
     def _start_probe_round(
         self, key: _ProbeRoundKey, suspects: list[tuple[int, int | None]], is_idle_origin_check: bool, now_s: float
     ) -> None:
+        self._next_probe_round_times_s[key] = now_s + PROBE_ROUND_INTERVAL_S * self.timeout_scale
         cases, pings = [], {}
         for suspect, reporter in self._random.sample(suspects, min(len(suspects), MAX_SUSPECTS_PER_PROBE_ROUND)):
             prober = self._choose_witness(key.site, excluded_site=None) if reporter is None else reporter
             if prober is not None:
-                cases.append(self._start_case(prober, suspect, now_s))
-                pings[suspect] = self._start_ping(suspect, now_s)
+                cases.append(case := self._start_case(prober, suspect, now_s))
+                if suspect not in pings:
+                    pings[suspect] = self._start_ping(suspect, now_s)
+                if case.trunk_probe is not None:
+                    self.link_failures.start_check(suspect, case.probe, case.trunk_probe, pings[suspect])
         if cases:
-            probers = {probe.node for case in cases for probe in case[1:] if probe is not None} - pings.keys()
+            probers = {probe.node for case in cases if case.trunk_probe for probe in case if probe} - pings.keys()
             prober_pings = [self._start_ping(prober, now_s) for prober in sorted(probers)]
             self._probe_rounds[key] = _ProbeRound(now_s, pings, cases, prober_pings, [], is_idle_origin_check)
+            self._latest_probe_rounds[key] = self._probe_rounds[key]
 
     def _start_case(self, prober: int, suspect: int, now_s: float, timeout_s: float = DATA_PROBE_TIMEOUT_S) -> _Case:
         start_probe = partial(self._start_data_probe, now_s=now_s, timeout_s=timeout_s)
@@ -467,18 +536,23 @@ class FailureDetector:
 
     def _evaluate_trunks(self, site: int, probe_round: _ProbeRound, now_s: float) -> None:
         """Two failed probes of a serving suspect decide, so the verdict waits for no distant witness or other ping."""
-        for probe, trunk_probe, _ in probe_round.cases:
-            if probe.outcome != ProbeOutcome.FAILURE or probe.peer is None or trunk_probe is None:
+        for case in probe_round.cases:
+            probe, trunk_probe, _ = case
+            if probe.outcome == _SUCCESS or probe.peer is None or trunk_probe is None:
                 continue
             trunk = site, self._topology.nodes[probe.node].site
-            is_cut = trunk_probe.outcome != _SUCCESS and (
-                trunk_probe.outcome == ProbeOutcome.FAILURE or probe_round.is_complete
+            is_cut = probe.outcome == ProbeOutcome.FAILURE and (
+                trunk_probe.outcome == ProbeOutcome.FAILURE
+                or (trunk_probe.outcome != _SUCCESS and probe_round.is_complete)
             )
+            is_suspected = probe.peer in self._suspicions.get(probe.node, ())
+            if not (is_cut or (is_suspected and probe_round.have_trunk_probes_expired(case, now_s))):
+                continue
             ping = probe_round.pings[probe.peer]
             is_serving = ping.outcome == _SUCCESS or probe.peer in probe_round.get_reached_nodes()
             has_returned = self._trunk_return_times_s.get(trunk, -math.inf) >= probe_round.start_time_s
             new_trunks = (self._trunk_delays_s.keys() & {trunk, trunk[::-1]}) - self.lost_trunks
-            if is_cut and is_serving and new_trunks and not has_returned:
+            if is_serving and new_trunks and not has_returned:
                 self._scales.record_verdict({trunk, trunk[::-1]}, now_s)
                 self.lost_trunks |= new_trunks
 
@@ -533,15 +607,18 @@ class FailureDetector:
         if lost_nodes:
             lost_nodes |= {node for node in outcomes if outcomes[node] == ProbeOutcome.NO_ANSWER}
             lost_nodes |= outcomes.keys() & closed_nodes
+        if not lost_nodes <= self.lost_nodes:
             self._record_lost_nodes(lost_nodes, now_s, may_be_premature=not probe_round.is_idle_origin_check)
             self._pending_site_pings |= {ping: lost_nodes for ping in pings.values() if not ping.is_complete}
 
-    def _evaluate_links(self, probe_round: _ProbeRound) -> None:
-        for probe, trunk_probe, _ in probe_round.cases:
-            if trunk_probe is not None and probe.peer is not None:
-                is_path_working = trunk_probe.outcome == probe_round.pings[probe.peer].outcome == _SUCCESS
-                has_only_link_failed = is_path_working and probe.outcome == ProbeOutcome.FAILURE
-                self.link_failures.record_result(probe.peer, probe.node, has_only_link_failed)
+    def _record_disproved_suspicions(self, probe_round: _ProbeRound, now_s: float) -> None:
+        """A suspicion lasts until its link has reconnected, and probes meanwhile can saturate a busy host."""
+        for probe, _, _ in probe_round.cases:
+            if probe.peer is not None and probe.peer in self._suspicions.get(probe.node, ()):
+                if probe.outcome == _SUCCESS:
+                    self._outdated_suspicions[probe.node, probe.peer] = now_s + DISPROVED_SUSPICION_INTERVAL_S
+                else:
+                    self._outdated_suspicions.pop((probe.node, probe.peer), None)
 
     def _evaluate_pending_site_pings(self, now_s: float) -> None:
         for ping in [ping for ping in self._pending_site_pings if ping.is_complete]:
@@ -605,18 +682,29 @@ class FailureDetector:
             trunk = site, self._topology.nodes[probe.node].site
             if trunk_probe is None or probe.peer is None or trunk in self._detour_checks or trunk in self.lost_trunks:
                 continue
+            if (probe.node, probe.peer) in self._outdated_suspicions and not probe.is_complete:
+                continue
             # A reporter that still suspects its parent leaves no time to await the round trips of its probe.
             is_suspected = probe.peer in self._suspicions.get(probe.node, ())
             probe_duration_s = 0 if is_suspected else self._compute_probe_duration_s(trunk)
             is_overdue = now_s >= probe_round.start_time_s + SCAN_INTERVAL_S + probe_duration_s
             is_serving = probe_round.pings[probe.peer].outcome == _SUCCESS
             if is_overdue and is_serving and _SUCCESS not in (probe.outcome, trunk_probe.outcome):
-                checks = self._detour_checks[trunk] = []
-                for source_site, target_site in self._list_detour_trunks(trunk):
-                    peer, prober = self._choose_node(source_site), self._choose_node(target_site)
-                    if peer is not None and prober is not None:
-                        pings, case = {peer: self._start_ping(peer, now_s)}, self._start_case(prober, peer, now_s)
-                        checks.append((source_site, _ProbeRound(now_s, pings, [case], [], [])))
+                self._detour_checks[trunk] = self._start_trunk_probe_rounds(self._list_detour_trunks(trunk), {}, now_s)
+
+    def _start_trunk_probe_rounds(
+        self, trunks: list[SitePair], peers: dict[int, int], now_s: float
+    ) -> list[tuple[int, _ProbeRound]]:
+        """Return one for each of `trunks`, with its source site. `peers` are the nodes to probe, by site."""
+        pings, probe_rounds = dict[int, ProbeState](), []
+        for source_site, target_site in trunks:
+            peer, prober = peers.get(source_site, self._choose_node(source_site)), self._choose_node(target_site)
+            if peer is not None and prober is not None:
+                if peer not in pings:
+                    peers[source_site], pings[peer] = peer, self._start_ping(peer, now_s)
+                case = self._start_case(prober, peer, now_s)
+                probe_rounds.append((source_site, _ProbeRound(now_s, {peer: pings[peer]}, [case], [], [])))
+        return probe_rounds
 
     def _list_detour_trunks(self, trunk: SitePair) -> list[SitePair]:
         """Return the first trunks of a breadth-first search backward from the target of `trunk`."""
@@ -656,14 +744,8 @@ class FailureDetector:
             if suspect is None:
                 self._failover_checks[site].suspect = None
         elif self._is_available(successor):
-            peers, pings, probe_rounds = {site: successor}, dict[int, ProbeState](), []
-            for source_site, target_site in list_failover_trunks(self._topology, site, self.lost_trunks):
-                peer, prober = peers.get(source_site, self._choose_node(source_site)), self._choose_node(target_site)
-                if peer is not None and prober is not None:
-                    if peer not in pings:
-                        peers[source_site], pings[peer] = peer, self._start_ping(peer, now_s)
-                    case = self._start_case(prober, peer, now_s)
-                    probe_rounds.append((source_site, _ProbeRound(now_s, {peer: pings[peer]}, [case], [], [])))
+            trunks = list_failover_trunks(self._topology, site, self.lost_trunks)
+            probe_rounds = self._start_trunk_probe_rounds(trunks, {site: successor}, now_s)
             self._failover_checks[site] = _FailoverCheck(probe_rounds, suspect)
 
     def _evaluate_failover_checks(self, now_s: float) -> None:
@@ -690,6 +772,8 @@ class FailureDetector:
             if self._return_pings.pop(node).outcome in _ANSWERED_OUTCOMES:
                 self._site_returns.answer_times_s[node] = now_s
                 self._scales.record_return(node, now_s)
+                reporters = [reporter for reporter, sources in self._suspicions.items() if node in sources]
+                self._outdated_suspicions |= {(reporter, node): now_s for reporter in reporters}
                 for probe_round in self._probe_rounds.values():
                     probe_round.returned_nodes.add(node)
                 for ping in [ping for ping in self._pending_site_pings if ping.node == node]:
@@ -742,11 +826,12 @@ class FailureDetector:
         delay_s = self._trunk_delays_s.get(sites) or self._trunk_delays_s.get(sites[::-1], 0.0)
         return DATA_PROBE_ROUND_TRIP_COUNT * 2 * min(delay_s, 1.0)
 
-    def _choose_witness(self, site: int, excluded_site: int | None) -> int | None:
+    def _choose_witness(self, site: int, excluded_site: int | None, is_nearest_preferred: bool = False) -> int | None:
         """Return a node that can probe `site`, and is not in `excluded_site`.
 
         A second opinion comes from a third site if possible, because the nodes of a lost site give none. A site
         without a frontend is preferred: if cut trunks silence the pings, they are those to the frontends' sites.
+        With `is_nearest_preferred`, that applies among the sites whose probes take about the least time.
         """
         sites = [
             neighbor
@@ -755,6 +840,10 @@ class FailureDetector:
         ]
         self._random.shuffle(sites)
         sites.sort(key=self._has_frontend)
+        if is_nearest_preferred:
+            durations_s = {each: self._compute_probe_duration_s((site, each)) for each in sites}
+            min_duration_s = min(durations_s.values(), default=0.0)
+            sites.sort(key=lambda each: max(durations_s[each], min_duration_s + SCAN_INTERVAL_S))
         sites.insert(0 if excluded_site is None else len(sites), site)
         return next((node for node in map(self._choose_node, sites) if node is not None), None)
 

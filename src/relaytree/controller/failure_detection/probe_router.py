@@ -12,9 +12,12 @@ class ProbeState:
     node: int
     peer: int | None
     awaited_frontends: set[str]
+    start_time_s: float
+    timeout_s: float
     # Final when `awaited_frontends` is empty. The node's own answer through one frontend decides it at once.
     outcome: ProbeOutcome = ProbeOutcome.NOT_CONNECTED
     is_refused: bool = False
+    duration_s: float = 0.0  # Until the result that set `outcome`, including the round trip from the leader.
 
     @property
     def is_complete(self) -> bool:
@@ -68,7 +71,7 @@ class ProbeRouter:
             probe = frontend.awaited_probes.pop(result.probe_id, None)
             if probe is not None and not probe.is_complete:
                 probe.outcome = min(probe.outcome, result.outcome)
-                probe.is_refused = result.is_refused
+                probe.is_refused, probe.duration_s = result.is_refused, now_s - probe.start_time_s
                 probe.awaited_frontends.discard(name)
                 if result.outcome <= ProbeOutcome.FAILURE:
                     probe.awaited_frontends.clear()
@@ -86,7 +89,7 @@ class ProbeRouter:
     def start_probe(self, node: int, peer: int | None, timeout_s: float, now_s: float) -> ProbeState:
         names = {name for name in self.get_live_frontends(now_s) if node in self._frontends[name].nodes}
         probe = Probe(next(self._probe_ids), node, peer, timeout_s)
-        state = ProbeState(node, peer, names)
+        state = ProbeState(node, peer, names, now_s, timeout_s)
         for name in names:
             self._frontends[name].unsent_probes.append(probe)
             self._frontends[name].awaited_probes[probe.probe_id] = state

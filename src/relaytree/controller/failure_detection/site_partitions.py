@@ -2,10 +2,9 @@
 
 Neither node is lost: another site reaches both. So the plan feeds the edge over a trunk, until it reaches the parent.
 A starved machine fails a probe too, so a verdict takes two attempts. To leave time for the repair, they overlap, and
-start while the edge still asks its other parents.
+start while the edge still asks its other parents. One attempt suffices if another edge's verdict names that parent.
 """
 
-import math
 from collections.abc import Callable, Container, Iterable
 from dataclasses import dataclass
 from typing import NamedTuple
@@ -47,7 +46,15 @@ class _Check:
     parent: int
     attempts: list[_Attempt]
     was_blocked: bool = False  # At any time during the check.
-    verdict_time_s: float = math.inf  # Unless the edge's second probe succeeds before it.
+
+    def is_verdict_due(self, is_corroborated: bool, now_s: float) -> bool:
+        """The edge's pending probe has until `SCAN_INTERVAL_S` after the other results to succeed."""
+        first_attempt, attempt = self.attempts[0], self.attempts[0 if is_corroborated else -1]
+        if not (is_corroborated or (len(self.attempts) > 1 and first_attempt.is_complete)):
+            return False
+        probes = (first_attempt.probe, *attempt.witness_probes)
+        end_time_s = max(attempt.probe.start_time_s, *(each.start_time_s + each.duration_s for each in probes))
+        return attempt.is_partition_indicated and now_s >= end_time_s + SCAN_INTERVAL_S
 
 
 class SitePartitions:
@@ -81,17 +88,26 @@ class SitePartitions:
             if edge not in self._checks and (attempt := self._start_attempt(edge, parent, now_s)):
                 self._checks[edge] = _Check(now_s, parent, [attempt])
 
-    def _start_attempt(self, edge: int, parent: int, now_s: float) -> _Attempt | None:
+    def _start_attempt(self, edge: int, parent: int, now_s: float, first: _Attempt | None = None) -> _Attempt | None:
+        """It shares the witness's probes of the `first` attempt if all of them still run, as behind a long trunk."""
+        if first is not None and not any(each.is_complete for each in first.witness_probes):
+            return _Attempt(self._start_probe(edge, parent, now_s), first.witness_probes)
         if (witness := self._choose_witness(edge)) is None:
             return None
         witness_probes = [self._start_probe(witness, peer, now_s) for peer in (edge, parent)]
         return _Attempt(self._start_probe(edge, parent, now_s), witness_probes)
 
-    def evaluate_checks(self, blocked_edges: Container[int], now_s: float) -> None:
-        """Only `blocked_edges`, which have viewers of a channel that no parent has admitted, become partitioned."""
+    def evaluate_checks(self, blocked_edges: Container[int], unserved_edges: Container[int], now_s: float) -> None:
+        """Only `blocked_edges`, which have viewers of a channel that no parent has admitted, become partitioned.
+
+        After another edge's verdict on their parent, so do `unserved_edges`, which still ask their other parents.
+        """
+        separated_nodes = {*self.unreachable_parents, *self.unreachable_parents.values()}
         for edge, check in list(self._checks.items()):
             attempts = check.attempts
             check.was_blocked |= edge in blocked_edges
+            is_corroborated = check.parent in separated_nodes
+            is_waiting = check.was_blocked or (is_corroborated and edge in unserved_edges)
             if attempts[0].probe.outcome == ProbeOutcome.SUCCESS:
                 self.unreachable_parents.pop(edge, None)
             if now_s < check.start_time_s + PROBE_ROUND_INTERVAL_S:
@@ -99,14 +115,13 @@ class SitePartitions:
             if not all(each.is_partition_possible for each in attempts):
                 if attempts[0].is_complete:
                     del self._checks[edge]
+            elif is_waiting and check.is_verdict_due(is_corroborated, now_s):
+                self.unreachable_parents[edge] = check.parent
+                del self._checks[edge]
             elif len(attempts) == 1:
-                if attempt := self._start_attempt(edge, check.parent, now_s):
+                if attempt := self._start_attempt(edge, check.parent, now_s, attempts[0]):
                     attempts.append(attempt)
                 else:
                     del self._checks[edge]
-            elif now_s >= check.verdict_time_s:
-                if check.was_blocked:
-                    self.unreachable_parents[edge] = check.parent
+            elif not check.was_blocked and attempts[1].is_complete:
                 del self._checks[edge]
-            elif attempts[0].is_complete and attempts[1].is_partition_indicated:
-                check.verdict_time_s = min(check.verdict_time_s, now_s + SCAN_INTERVAL_S)

@@ -213,10 +213,11 @@ class PlannerReplica:
                 self.received_report_count += 1
                 if previous is not None and (previous.state.published_channels or report.state.published_channels):
                     self.handle_origin_report(previous.state, report.state)
-                is_blocked = bool(report.state.blocked_channels)
-                self._detector.set_suspicions(report.state.node, report.state.suspected_sources, is_blocked)
-                if sources := report.state.quiet_sources:
-                    self._detector.record_silent_nodes(sources, self._clock.get_time_s(), report.state.node)
+                is_blocked, is_unserved = bool(report.state.blocked_channels), bool(report.state.unserved_channels)
+                sources = report.state.suspected_sources
+                self._detector.set_suspicions(report.state.node, sources, is_blocked, is_unserved)
+                if quiet_sources := report.state.quiet_sources:
+                    self._detector.record_silent_nodes(quiet_sources, self._clock.get_time_s(), report.state.node)
                 if report.lag_ms:
                     self._detector.record_lag(report.state.node, report.lag_ms / 1000)
                 if report.cut_sites:

@@ -47,6 +47,8 @@ _MAX_INITIAL_PING_COUNT = 4
 _PING_ADVANCE_S = PING_INTERVAL_S / 4
 # Each channel has a frame or a keepalive every `KEEPALIVE_INTERVAL_S`, so this many rarely leave a long pause.
 _MIN_QUIET_CHANNEL_COUNT = 5
+# A dense link whose suspicion timeout is extended beyond this is reported as quiet meanwhile.
+_MAX_QUIET_TIMEOUT_S = 1.5 * SUSPICION_TIMEOUT_S
 
 
 class IncomingLinkManager:
@@ -387,6 +389,9 @@ class IncomingLinkManager:
                     node.request_poll(upstream.channel)
         self._settled_links.pop(link, None)
         if not is_settled:
+            is_extended = timeout_s > _MAX_QUIET_TIMEOUT_S and not node.overload.cpu.is_host_saturated(now_s)
+            if is_extended and link.upstreams and not (link.extra_silence_s or link.is_silent):
+                self._check_quiet_link(link, _MAX_QUIET_TIMEOUT_S, now_s)
             return now_s
         upstream_count, quiet_time_s = len(link.upstreams), math.inf
         if upstream_count >= _MIN_QUIET_CHANNEL_COUNT:
@@ -397,7 +402,7 @@ class IncomingLinkManager:
         return min(suspicion_time_s + CHECK_INTERVAL_S / 2, ping_time_s, quiet_time_s)
 
     def _check_quiet_link(self, link: IncomingLink, timeout_s: float, now_s: float) -> float:
-        """Report a sparse link on a trunk after the silence that a dense one may have. Return the deadline for that.
+        """Report a link on a trunk after `timeout_s` of silence, if its suspicion is later. Return the deadline.
 
         The repair of a cut trunk waits for probes and an epoch, and only the probes can start before the suspicion.
         """
