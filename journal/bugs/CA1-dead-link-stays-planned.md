@@ -11,5 +11,6 @@
   the trunk. That ends the wait. In one run of real processes, it came 1.0 s after the cut, and the plan chose another gateway. The 3 s remain for a link whose probes pass.
 - **Not chosen.** A wait of 1.5 s for all suspicions: after a heal, one can last 1.4 s and some round trips, so healthy gateways would be avoided.
 - **Cost.** One link's outage of about 1 s now makes its target avoided for 30 s. How often a starved machine causes that was not measured.
+- **Third fix.** The two probes [overlap](XH4-dead-link-ends-streams.md).
 - **Remains.** The limit on avoided nodes applies. The failure of all links of an origin was not run again.
 - **Tests.** `tests/controller/test_link_failures.py`, and `tests/planning/test_dead_links.py`, which shows the route. Its joins fit the headroom even without the fix.

@@ -13,6 +13,6 @@ After a cut, a wrong guess interrupts working viewers. So both publishers must s
 **Gain.** Both scripts pass, as do those of VT6 and FA8. **Cost.** A cut during a shared stall causes no failover if the encoders' latencies differ by over 1 s.
 
 **Still open.** An encoder that hangs within that 1 s looks like a shared stall. So does an older one after a change of leader, because the planner times the stalls by its own clock.
-Both follow from the code, and were not run. Origins could report each stall's age, which would remove the second case.
+The second case is an expected failure. Origins could report each stall's age, which would remove the second case.
 
 **Test.** `test_fault_selects_an_unready_backup_*` in `tests/planning/test_origin_selection.py`.

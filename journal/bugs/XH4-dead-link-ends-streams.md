@@ -11,5 +11,5 @@
 | 60 ms | 2.04 s | 1.23 s |
 
 - **Cost.** One more probe for each overdue one. A link's outage of about 0.9 s, whatever the trunk's delay, makes its target avoided for 30 s.
-- **Remains.** The verdict follows the trunk's round trips, so it is still too late behind much longer trunks ([CA1](CA1-dead-link-stays-planned.md)).
+- **Remains.** The verdict follows the trunk's round trips, so streams survive at 80 ms, and still end at 100 ms ([CA1](CA1-dead-link-stays-planned.md)).
 - **Test.** `test_dead_link_ends_no_stream_and_refuses_no_join_after_2_s` in `tests/virtual_time/test_timely_verdicts.py`, in which the detector finds the verdict itself.

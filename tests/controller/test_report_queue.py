@@ -75,3 +75,14 @@ def test_fields_for_the_operator_take_none_of_the_workers_time():
     batch = queue.take_batch(0.0)
     assert batch.acknowledgements.tolist() == [[3, 7, 0]]
     assert decode_reports(batch) == [NodeReport(4, 1, 7)]
+
+
+def test_held_report_of_an_origin_delays_no_other_and_leaves_at_its_first_deadline():
+    queue = ReportQueue()
+    add_report(queue, 0, is_origin=True, stalled_channels=(1,))
+    add_report(queue, 1, is_origin=True)
+    for end_time_s in (0.1, 0.2):
+        queue.hold_report(0, end_time_s)
+    assert [report.node for report in decode_reports(queue.take_batch(0.05))] == [1] and queue.has_waiting_reports
+    assert [report.stalled_channels for report in decode_reports(queue.take_batch(0.1))] == [(1,)]
+    assert not queue.has_waiting_reports

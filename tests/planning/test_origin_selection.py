@@ -245,6 +245,18 @@ def test_fault_selects_an_unready_backup_only_if_it_sends_or_shares_a_stall(
     assert driver.get_origins() == [origin_after_loss if is_origin_lost else origin_after_cut] * 4
 
 
+@pytest.mark.xfail(reason="XE1", strict=True, raises=AssertionError)
+def test_cut_does_not_select_a_backup_that_hung_long_before_the_leader_changed():
+    driver = OriginDriver(create_network())
+    for _ in range(10):
+        report_publisher_states(driver, PUBLISHED, STALLED)
+    driver = driver.replace_leader()
+    report_publisher_states(driver, STALLED, STALLED)
+    driver.cut_trunks((ORIGIN, WEST))
+    driver.run_for(0.5)
+    assert driver.get_origins() == [ORIGIN] * 4
+
+
 def test_silent_origin_stays_active_while_its_backup_is_cut_off():
     driver = OriginDriver(create_network())
     driver.cut_trunks((BACKUP_SITE, EAST))

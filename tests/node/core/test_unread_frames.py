@@ -3,6 +3,7 @@
 import math
 
 import msgspec
+import numpy as np
 import pytest
 
 from relaytree.model.refusal import Refusal
@@ -158,3 +159,37 @@ def test_keepalives_follow_a_pause_in_which_the_publisher_filled_the_window_and_
     keepalive_time_ms = stream.keepalive_time_ms
     origin.network.run_for(0.4)
     assert stream.keepalive_time_ms > keepalive_time_ms
+
+
+@pytest.mark.parametrize(("is_throttled", "is_keepalive_expected"), [(False, True), (True, False)])
+def test_keepalive_soon_follows_a_stale_backlog_that_is_complete(origin, is_throttled, is_keepalive_expected):
+    """XD5: the publisher's next batch can come after the deadline of its streams."""
+    origin.overlay.add_viewer(1)
+    for _ in range(10):
+        origin.source.drained_time_s = origin.network.now_s + INTERVAL_S
+        origin.read_frame(INTERVAL_S)
+    origin.network.pause_process(0, 1.3)
+    origin.source.is_throttled = is_throttled
+    assert origin.read_frame(1.3) > 1
+    stream = origin.overlay.get_process(0).core.state.channels[0].stream
+    keepalive_time_ms = stream.keepalive_time_ms
+    origin.network.run_for(0.12)
+    assert (stream.keepalive_time_ms > keepalive_time_ms) == is_keepalive_expected
+
+
+@pytest.mark.parametrize(("pause_s", "interval_s"), [(0.6, 0.25), (1.3, 0.05)])
+def test_keepalives_are_frequent_only_after_a_pause_that_has_closed_the_links(origin, pause_s, interval_s):
+    """XD5: a child that has subscribed again requires live data before the publisher's next batch."""
+    origin.overlay.add_viewer(1)
+    for _ in range(10):
+        origin.source.drained_time_s = origin.network.now_s + INTERVAL_S
+        origin.read_frame(INTERVAL_S)
+    origin.network.pause_process(0, pause_s)
+    origin.read_frame(pause_s)
+    stream, times_ms = origin.overlay.get_process(0).core.state.channels[0].stream, set()
+    origin.network.run_for(0.15)
+    for _ in range(35):
+        origin.network.run_for(0.01)
+        times_ms.add(stream.keepalive_time_ms)
+    intervals_s = np.diff(sorted(times_ms)) / 1000
+    assert len(intervals_s) and intervals_s == pytest.approx(interval_s, abs=0.06)

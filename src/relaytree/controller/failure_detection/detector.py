@@ -293,6 +293,10 @@ class FailureDetector:
         else:
             self._suspicions.pop(reporter, None)
 
+    def compute_report_lead_s(self, origin: int) -> float:
+        """Return how much sooner a report of `origin` reaches the leader than one of its channels' other origins."""
+        return self.successor_checks.compute_report_lead_s(origin, self._other_origins.get(origin, ()))
+
     def is_verdict_likely(self, now_s: float) -> bool:
         """Return whether a probe round is waiting for probes that a healthy path would have answered."""
         return any(now_s - running.start_time_s >= SCAN_INTERVAL_S for running in self._probe_rounds.values())

@@ -4,7 +4,7 @@ The results delay a change of origin or start a probe round, but make nothing lo
 """
 
 import math
-from collections.abc import Callable, Set
+from collections.abc import Callable, Iterable, Set
 from typing import Generic, TypeVar
 
 from relaytree.controller.failure_detection.probe_router import ProbeState
@@ -24,7 +24,7 @@ class _RepeatedProbe:
         self.start_time_s = -math.inf
         self.is_passing: bool | None = None  # None before the first result.
         self.has_timed_out = False  # The latest complete probe had no answer.
-        self._duration_s = 0.0  # Of the latest answered probe.
+        self.duration_s = 0.0  # Of the latest answered probe.
 
     def update_result(self, passing_outcomes: Set[ProbeOutcome], now_s: float) -> None:
         """A probe that takes `PING_TIMEOUT_S` longer than the previous one counts as failed until its answer."""
@@ -34,8 +34,8 @@ class _RepeatedProbe:
             self.has_timed_out = self.probe.outcome == ProbeOutcome.NO_ANSWER
             self.is_passing, self.probe = self.probe.outcome in passing_outcomes, None
             if self.is_passing:
-                self._duration_s = now_s - self.start_time_s
-        elif now_s > self.start_time_s + self._duration_s + PING_TIMEOUT_S:
+                self.duration_s = now_s - self.start_time_s
+        elif now_s > self.start_time_s + self.duration_s + PING_TIMEOUT_S:
             self.is_passing = False
 
 
@@ -62,6 +62,9 @@ class _ProbeSet(Generic[_Target]):
     def select_targets(self, is_passing: bool) -> frozenset[_Target]:
         return frozenset(target for target, each in self._probes.items() if each.is_passing == is_passing)
 
+    def get_duration_s(self, target: _Target) -> float:
+        return self._probes[target].duration_s if target in self._probes else 0.0
+
     def list_silent_targets(self) -> list[_Target]:
         return [target for target, each in self._probes.items() if each.has_timed_out]
 
@@ -81,6 +84,11 @@ class SuccessorChecks:
         self._pings.advance_probes(self.origins, now_s)
         self._trunk_probes.advance_probes(trunks, now_s)
         return SuccessorStatus(self._pings.select_targets(False), self._trunk_probes.select_targets(True))
+
+    def compute_report_lead_s(self, origin: int, other_origins: Iterable[int]) -> float:
+        """Return how much sooner a report of `origin` reaches the leader than one of `other_origins`."""
+        round_trip_s = self._pings.get_duration_s(origin)
+        return (max(map(self._pings.get_duration_s, other_origins), default=round_trip_s) - round_trip_s) / 2
 
     def list_silent_origins(self) -> list[int]:
         return self._pings.list_silent_targets()

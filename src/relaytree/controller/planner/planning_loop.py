@@ -35,6 +35,7 @@ from relaytree.model.node_plan import OriginStart
 from relaytree.model.origin_assignment import SuccessorStatus
 from relaytree.model.plan import Plan
 from relaytree.model.plan_delta import PlanDelta, compute_delta, compute_snapshot, encode_delta
+from relaytree.model.reports import NodeReport
 from relaytree.model.topology import Topology
 from relaytree.planning.lease_times import LeaseClock, shift_lease_times
 from relaytree.planning.result import DelayedPath
@@ -50,6 +51,8 @@ SPECULATION_BACKOFF_S = 60.0
 ALL_REPORTS_TIMEOUT_S = 2 * REPORT_INTERVAL_S
 # Each epoch permits a channel `1 << EPOCH_SHIFT` further frames, which last 9 hours at the highest frame rate.
 MAX_EPOCH_INTERVAL_S = 3600.0
+# A standby origin reports a stall 0.1 s before the active one. This part of that may be lost on its way to the leader.
+_MAX_REPORT_LEAD_S, _MAX_REPORT_HOLD_S = 0.05, 0.15
 
 Lost = tuple[frozenset[int], frozenset[tuple[int, int]]]
 _Result = TypeVar("_Result")
@@ -133,6 +136,21 @@ class PlanningLoop:
             return False
         self._store_report(report if plan is None else remove_stale_publishers(report, plan))
         return True
+
+    def hold_stall_report(self, previous: NodeReport, report: NodeReport, lead_s: float) -> None:
+        """Delay the report of an active origin's new stall until the standby origins' reports are as recent.
+
+        Those take `lead_s` longer to arrive. Without them, the stall of a common source would cause a failover.
+        """
+        plan, stalled_channels = self._saved.plan, set(report.stalled_channels).difference(previous.stalled_channels)
+        if plan is not None and any(
+            index < len(plan.topology.channels)
+            and plan.topology.channels[index].backup_origin is not None
+            and plan.get_active_origin(index) == report.node
+            for index in (stalled_channels if lead_s > _MAX_REPORT_LEAD_S else ())
+        ):
+            hold_s = min(lead_s - _MAX_REPORT_LEAD_S, _MAX_REPORT_HOLD_S)
+            self._new_reports.hold_report(report.node, time.monotonic() + hold_s)
 
     def handle_topology(self, plan: Plan) -> None:
         """Discard the publishers of the origins that `plan` has removed."""

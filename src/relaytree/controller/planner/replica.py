@@ -213,6 +213,8 @@ class PlannerReplica:
                 self.received_report_count += 1
                 if previous is not None and (previous.state.published_channels or report.state.published_channels):
                     self.handle_origin_report(previous.state, report.state)
+                    lead_s = self._detector.compute_report_lead_s(report.state.node)
+                    self.planning.hold_stall_report(previous.state, report.state, lead_s)
                 is_blocked, is_unserved = bool(report.state.blocked_channels), bool(report.state.unserved_channels)
                 sources = report.state.suspected_sources
                 self._detector.set_suspicions(report.state.node, sources, is_blocked, is_unserved)

@@ -33,6 +33,7 @@ class ReportQueue:
     def __init__(self) -> None:
         self._table = ReportTable()  # Since the previous batch.
         self._origins: set[int] = set()
+        self._hold_end_times_s: dict[int, float] = {}  # By origin.
         self._waiting_states: dict[int, NodeReport] = {}  # By node, in the order of arrival.
         self._nodes_with_conditions: set[int] = set()  # In the engine's latest report of them.
         self._budget = TokenBucket(0.0, MAX_BATCH_SIZE_BYTES)
@@ -40,7 +41,11 @@ class ReportQueue:
 
     @property
     def has_waiting_reports(self) -> bool:
-        return bool(self._waiting_states)
+        return bool(self._waiting_states or self._hold_end_times_s)
+
+    def hold_report(self, origin: int, end_time_s: float) -> None:
+        """Keep the report of `origin` out of the batches before `end_time_s`. A further call does not extend that."""
+        self._hold_end_times_s.setdefault(origin, end_time_s)
 
     def add_report(self, report: SequencedReport, previous: SequencedReport | None, is_origin: bool) -> None:
         """`previous` has the node's whole state before `report`, from which a snapshot's ended pairs follow."""
@@ -56,8 +61,14 @@ class ReportQueue:
     def take_batch(self, now_s: float | None = None) -> ReportBatch:
         """Return what the budget allows at `now_s`, or everything for None."""
         reports, acknowledgements, encoded_reports, new_nodes = self._table.take_reports(), list[int](), [], []
+        self._hold_end_times_s = {
+            node: time_s for node, time_s in self._hold_end_times_s.items() if now_s is not None and now_s < time_s
+        }
         for report in reports:
             state, node = report.state, report.state.node
+            if node in self._hold_end_times_s:
+                self._table.add_report(report)
+                continue
             if state.late_delays_ms or state.refused_requests or state.input_health:  # Only for the operator.
                 state = msgspec.structs.replace(state, late_delays_ms=b"", refused_requests=(), input_health=b"")
             if node in self._origins:  # A failover or a descriptor waits for it.

@@ -39,7 +39,13 @@ from relaytree.node.core.wire import (
 )
 from relaytree.node.interface import Buffer, FrameSource
 from relaytree.node.stamps import STAMPED_FLAG
-from relaytree.node.timing import KEEPALIVE_INTERVAL_S, MAX_LATE_DURATION_S, RECOVERY_BOUND_S
+from relaytree.node.timing import (
+    CHECK_INTERVAL_S,
+    KEEPALIVE_INTERVAL_S,
+    MAX_LATE_DURATION_S,
+    PARENT_TIMEOUT_S,
+    RECOVERY_BOUND_S,
+)
 
 # The usual variation of a publisher's delay.
 PUBLISHER_JITTER_S = 0.1
@@ -74,6 +80,7 @@ class _Stream(StreamState):
     release_time_s: float = -math.inf  # When the latest frame that waited was numbered.
     timely_time_s: float = 0.0  # When the oldest waiting frame was last within the delay bound.
     stale_end_s: float = 0.0  # Equals `backdating_end_s` after a long stall, until the first frame that is not stale.
+    backlog_read_end_s: float = math.inf  # Without a further frame until then, the backlog of that stall is complete.
     assignment_epoch: int | None = None  # Of the assignment for which the counters are set. None after a stop.
 
     def __post_init__(self) -> None:
@@ -95,6 +102,7 @@ def _expect_burst(stream: _Stream, stall_s: float, resume_time_s: float) -> None
     """What the publisher sent during a stall of the origin arrives as one burst, which is no excess."""
     replay_s = min(stall_s, REPLAY_DURATION_S)
     stream.pacer.add_credit(replay_s, resume_time_s)
+    stream.backlog_read_end_s = math.inf
     was_flowing = stream.frame_time_s > resume_time_s - stall_s - 2 * stream.frame_interval_s - PUBLISHER_JITTER_S
     if stall_s >= MIN_SILENCE_S:
         stream.backdating_end_s = stream.stale_end_s = resume_time_s + BACKDATING_DURATION_S
@@ -329,6 +337,8 @@ class Origin:
         if stream.has_unannounced_limit:
             stream.has_unannounced_limit = False
             replays.forward_replay_limit(self._node, channel)
+        is_backlog_held = stream.source.is_throttled and wait_s > KEEPALIVE_INTERVAL_S
+        stream.backlog_read_end_s = math.inf if is_backlog_held else now_s + CHECK_INTERVAL_S
         if wait_s > MAX_LIVE_LATENESS_S and now_s < stream.stale_end_s:
             pacer.consume_credit(size)
             self._withhold_waiting_frames(stream)
@@ -440,10 +450,14 @@ class Origin:
             frames.withhold_frame(self._node, channel, sequence, message)
 
     def send_due_keepalives(self, now_s: float) -> None:
+        # After such a stall the children subscribe again, and their streams end unless live data follows at once.
+        stall_s, resume_time_s = self._long_stall or (0.0, 0.0)
+        is_recovering = stall_s > PARENT_TIMEOUT_S and now_s < resume_time_s + 2 * KEEPALIVE_INTERVAL_S
+        due_time_s = now_s + (KEEPALIVE_INTERVAL_S - CHECK_INTERVAL_S) * is_recovering
         for stream in self._streams.values():
             if stream.source.stall_time_s <= now_s or stream.stall_request_kbps:
                 self._update_stall_request(stream, now_s)
-            if stream.keepalive_time_s <= now_s and stream.channel.children.queues:
+            if stream.keepalive_time_s <= due_time_s and stream.channel.children.queues:
                 self.send_keepalive(stream.channel)
 
     def _update_stall_request(self, stream: _Stream, now_s: float) -> None:
@@ -474,7 +488,8 @@ class Origin:
 
     def send_keepalive(self, channel: Channel, is_idle: bool = True) -> None:
         stream, now_s = self._streams[channel.index], self._node.clock()
-        if is_idle and now_s < (end_s := max(stream.backdating_end_s, stream.unread_end_s)):
+        end_s = max(min(stream.backdating_end_s, stream.backlog_read_end_s), stream.unread_end_s)
+        if is_idle and now_s < end_s:
             self._node.channel_deadlines_s[channel] = end_s  # Older frames may wait in the publisher's socket.
         elif self._is_assigned(channel.index) and self._advance_watermark(channel):
             channel.stream.record_keepalive(channel.watermark, int(1000 * now_s))
