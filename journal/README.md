@@ -97,6 +97,7 @@ at that time, so a later entry can replace its mechanism or its figures. The [ma
 - [Epochs and confirmations only where something waits](epoch-delivery.md)
 - [A leader confirms the epoch before a 401 or 404](confirmed-epochs.md)
 - [Deciding what is lost](failure-detection.md)
+- [Verdicts on a contended host, and beside a second fault](overlapping-verdicts.md)
 - [Two frontends per node, and reports to every replica](control-connections.md)
 - [Control connections through a neighbor](control-tunnels.md)
 - [The control plane from 300 to 12,000 nodes](control-plane-scale.md)

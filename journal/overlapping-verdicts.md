@@ -46,3 +46,5 @@ No spare is reserved for a cut trunk, so its repair always needs an epoch. These
 - Each round across a trunk also pings the reporter.
 
 **Tests.** `tests/controller/test_overlapping_faults.py` and `tests/virtual_time/test_timely_verdicts.py`.
+
+Of seeds 9001 to 9100 of `relaytree search`, 18 failed before and 17 of those after.
