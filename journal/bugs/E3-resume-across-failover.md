@@ -24,4 +24,16 @@ On real processes, 6 of 6 edges then delivered the former origin's 14 frames, in
 | answer 503 for 2.5 s, so that the client asks another edge | Released to nobody, and removed. The edge cannot know that another one has the frames. If the viewer's former edge has died, none does, and every edge refuses until after the 2 s of a repair. |
 | **add them to the failover's gap** | Chosen. The viewer is live at once, and has one gap like every other. The gap still ends at the new origin's first frame. |
 
+**Attempt with [SW3's search](SW3-resume-across-switchover.md):** In `experiments/failover_frame_search.patch`, a node offers the consecutive frames that it has, and the resume searches for up to 0.5 s before it takes the gap.
+It was run on 24 random trees whose former links kept their limits:
+
+| former origin | resumes that lose frames, without and with it | median wait, without and with it |
+| --- | --- | --- |
+| runs | 11, 0 | 0.03 s, 0.16 s |
+| killed | 16, 4 | 0.03 s, 0.14 s |
+| paused, and not yet noticed | 11, 2 | 0.03 s, 0.51 s |
+
+It was not kept. The end of a failover's frames is unknown, so every resume across one ends with a search that fails. That delays the viewers that have the least of their 2 s left, and after the loss of an origin
+all of their searches would climb the former trees during the repair. Neither cost was measured with the planner or at scale.
+
 **Test:** `tests/node/core/test_resume_across_failover.py`
