@@ -14,6 +14,10 @@ a worse effect: Chromium's player failed for good at 4 and 10 s, at the segment 
 
 hls.js survived all stops with both. The first attempt would also need a mark for segments without pictures, and stamps on the frames that the origin carries as filler.
 
+A third attempt made the audio the reference stream 1 s after the last picture of motion video. The expected failure then passed, and Chromium showed as many pictures as before at stops of 2 and 4 s, in single runs.
+But a stall of the whole source for 1.5 s then gave a false audio keyframe if the audio arrived first, at which viewers would start inside a GOP. It was not kept.
+The next attempt should measure that second by the audio's timestamps, and try hls.js and fMP4.
+
 **Test.** `test_segment_whose_audio_outlasts_its_video_is_a_gap_for_chromium` in `tests/node/output/hls/test_segments.py`, and the expected failure in `test_fmp4.py`.
 
 ## LE1: a playout of short clips
