@@ -41,10 +41,12 @@ FA5's failover of eight channels behind two trunks of 55 ms, on virtual time:
 | padding and probes | 6 |
 | and the early links | 0 |
 
-Padding and probes were not measured apart, nor the early links without them. Over the kernel's TCP, that failover ended no stream in one run, but one stream had a second gap marker, for one frame.
+Padding and probes were not measured apart, nor the early links without them. Over the kernel's TCP, that failover ended no stream in two runs. In one of them, one stream had a second gap marker, for one frame.
 
 The first 40 seeds from 9000 with a trunk of 35 ms or more were played for 20 s with slow start: 13 failed before, and 8 after. Eight of the 13 passed, and three others failed.
 Two of those have overlapping faults, and the third a forced switchover (SW2).
+
+Of the ordinary seeds 8101 to 8160, the same ten fail before and after.
 
 **Failed.** Padding first left room in the window for the link's planned rate. In a switchover the link is subscribed long before its first frame, so nothing was sent (seed 9063, one of those 8).
 It now leaves room for what the link has really sent.

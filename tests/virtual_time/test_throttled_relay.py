@@ -2,6 +2,7 @@
 
 from dataclasses import replace
 
+import msgspec
 import pytest
 
 from relaytree.testbed.checker.violations import Kind
@@ -10,7 +11,9 @@ from relaytree.testbed.virtual_time.launcher import run_on_virtual_time
 
 
 @pytest.mark.xfail(reason="TH3", strict=False, raises=AssertionError)  # Small changes of timing can make it pass.
-def test_repair_at_a_parent_behind_the_same_throttled_relay_ends_no_stream(tmp_path):
+def test_throttled_relay_ends_no_stream_that_has_a_free_path(tmp_path):
     run = draw_run(9075, 30)
-    report = run_on_virtual_time(replace(run, settings=replace(run.settings, duration_s=9)), tmp_path).report
-    assert Kind.INTERRUPTION not in report.violation_counts
+    for seed in (2, 9075, 5):
+        settings = replace(run.settings, duration_s=9, load=msgspec.structs.replace(run.settings.load, seed=seed))
+        report = run_on_virtual_time(replace(run, settings=settings), tmp_path / str(seed)).report
+        assert Kind.INTERRUPTION not in report.violation_counts
