@@ -7,10 +7,12 @@ import pytest
 from msgspec.structs import replace
 
 from relaytree.controller.admin.topology_changes import retain_bound_trunks
+from relaytree.model.directives import Directives
 from relaytree.model.plan_delta import apply_delta, compute_delta, compute_snapshot, decode_delta, encode_delta
 from relaytree.model.reports import NodeReport
 from relaytree.model.sizing import Descriptor
 from relaytree.planning.bill import compute_plan_bill, list_leases
+from relaytree.planning.capacity.lease_rises import BLOCKED_TIMEOUT_S, MAX_DEFERRAL_S, STALLED_TIMEOUT_S
 from relaytree.planning.capacity.leases import HOLD_DURATION_S
 from relaytree.planning.settings import PlannerSettings
 from relaytree.planning.tables.saved_state import decode_state, encode_state
@@ -277,7 +279,7 @@ def report_guess(driver, guess, minimum):
     """Report like an origin, which repeats a descriptor until the plan has it."""
     descriptors = {0: guess} if guess != driver.plan.get_descriptor(0) else {}
     report = NodeReport(0, 1, driver.plan.epoch, descriptors=descriptors, minimum_descriptors={0: minimum})
-    driver.engine.handle_report(report)
+    driver.engine.handle_report(replace(report, published_channels=list(range(len(driver.plan.topology.channels)))))
     return driver.run_for(1)
 
 
@@ -407,15 +409,11 @@ def test_lost_relay_raises_no_lease_above_the_capacity():
     assert lose_relay(capacity_mbps=50) == [50]
 
 
-@pytest.mark.xfail(reason="XF2", strict=True, raises=AssertionError)
 def test_lost_relay_raises_no_lease_with_a_term():
     assert lose_relay(capacity_mbps=10_000) == [50]
 
 
-@pytest.mark.parametrize(
-    "pairs",
-    [FEW_PAIRS, pytest.param(MANY_PAIRS, marks=pytest.mark.xfail(reason="XF1", strict=True, raises=AssertionError))],
-)
+@pytest.mark.parametrize("pairs", [FEW_PAIRS, MANY_PAIRS])
 def test_requests_for_channels_without_a_publisher_raise_no_lease(pairs):
     driver = EngineDriver(create_leased_topology(lease_sizes_mbps=(10, 1000), min_term_s=1000), FEW_PAIRS, SETTINGS)
     for _ in range(10):
@@ -424,3 +422,131 @@ def test_requests_for_channels_without_a_publisher_raise_no_lease(pairs):
     driver.set_viewers(pairs, 1)
     driver.run_for(2)
     assert list_leased_rates_mbps(driver.results) == [10]
+
+
+METRO_PAIRS = [(channel, edge) for channel in range(6) for edge in (1, 2, 3)]
+IDLE_PAIRS = [(channel, 1) for channel in range(6, 12)]
+
+
+def report_publishers(driver, channel_count):
+    driver.engine.handle_report(NodeReport(0, 1, driver.plan.epoch, published_channels=list(range(channel_count))))
+
+
+def create_nearly_full_metro(published_count=12):
+    """Three edges watch 6 of 12 channels, and require 22.6 of the 25 Mbit/s that are leased."""
+    trunk = replace(create_trunk(0, 1, PRICE), lease_sizes_mbps=(1000,), min_term_s=1e7, committed_mbps=25)
+    driver = EngineDriver(
+        create_topology([3], [trunk], [create_channel(each, 2000) for each in range(12)]), METRO_PAIRS
+    )
+    driver.settle()
+    report_publishers(driver, published_count)
+    driver.settle(20)
+    return driver
+
+
+def set_unavailable_edges(driver, cause, edges):
+    if cause == "loss":
+        driver.engine.set_lost(frozenset(edges), frozenset())
+    else:
+        driver.engine.set_directives(Directives(drained_nodes=frozenset(edges)))
+
+
+def test_requests_without_a_publisher_raise_neither_the_forecast_nor_the_lease():
+    driver = create_nearly_full_metro(published_count=6)
+    for _ in range(10):
+        driver.set_viewers(IDLE_PAIRS, 1, is_blocked=True)
+        driver.run_for(3)
+        assert driver.get_refusal_reasons() == dict.fromkeys(IDLE_PAIRS, "no_publisher")
+        driver.set_viewers(IDLE_PAIRS, 0)
+        driver.run_for(10)
+    assert list_leased_rates_mbps(driver.results) == [25]
+    assert not any(result.statistics.unprotected_pair_count for result in driver.results)
+
+
+def test_publisher_raises_the_lease_for_the_viewers_who_wait():
+    driver = create_nearly_full_metro(published_count=6)
+    driver.set_viewers(IDLE_PAIRS, 1, is_blocked=True)
+    driver.run_for(3)
+    assert list_leased_rates_mbps(driver.results) == [25]
+    report_publishers(driver, 12)
+    assert driver.settle(0.1).served_pairs == driver.pairs
+    assert list_leased_rates_mbps(driver.results) == [25, 1000]
+    assert driver.results[-1].statistics.unprotected_pair_count == 0
+
+
+def test_viewers_wait_for_a_publisher_within_the_free_part_of_a_lease():
+    driver = EngineDriver(create_leased_topology(lease_sizes_mbps=(100,), min_term_s=1000), FEW_PAIRS, SETTINGS)
+    driver.settle()
+    report_publishers(driver, 2)
+    driver.set_viewers(MANY_PAIRS, 1)
+    assert driver.settle().served_pairs == set(MANY_PAIRS)
+
+
+@pytest.mark.parametrize("cause", ["loss", "drain"])
+def test_rolling_outage_of_the_edges_raises_no_lease_and_counts_its_unprotected_pairs(cause):
+    driver = create_nearly_full_metro()
+    for edge in (1, 2, 3):
+        set_unavailable_edges(driver, cause, {edge})
+        driver.run_for(300)
+        assert not len(driver.plan.refusals)
+        assert driver.results[-1].statistics.unprotected_pair_count > 0
+        set_unavailable_edges(driver, cause, ())
+        driver.run_for(5)
+    driver.settle(MAX_DEFERRAL_S + 100)
+    assert list_leased_rates_mbps(driver.results) == [25]
+    assert driver.results[-1].statistics.unprotected_pair_count == 0
+
+
+def test_loss_that_lasts_raises_the_lease_for_its_failure_spare():
+    driver = create_nearly_full_metro()
+    set_unavailable_edges(driver, "loss", {1})
+    assert list_leased_rates_mbps(driver.run_for(MAX_DEFERRAL_S - 1)) == [25]
+    driver.run_for(40)
+    assert (get_lease(driver.plan).leased_mbps, driver.results[-1].statistics.unprotected_pair_count) == (1000, 0)
+
+
+def test_demand_that_grows_during_a_drain_raises_the_lease_at_once():
+    driver = create_nearly_full_metro()
+    set_unavailable_edges(driver, "drain", {1})
+    assert list_leased_rates_mbps(driver.run_for(10)) == [25]
+    driver.set_viewers([(6, 2), (7, 2)], 1, is_blocked=True)
+    assert driver.settle(0.1).served_pairs == driver.pairs
+    assert get_lease(driver.plan).leased_mbps == 1000
+
+
+@pytest.mark.parametrize("is_leader_replaced", [False, True])
+def test_rise_stays_deferred_across_an_apply_and_a_new_leader(is_leader_replaced):
+    driver = create_nearly_full_metro()
+    set_unavailable_edges(driver, "drain", {1})
+    driver.settle(10)
+    if is_leader_replaced:
+        driver = EngineDriver(driver.plan, METRO_PAIRS)
+    else:
+        driver.engine.set_topology(replace(driver.plan.topology))
+    driver.settle(70)
+    assert list_leased_rates_mbps(driver.results) == [25]
+
+
+@pytest.mark.parametrize(("is_blocked", "timeout_s"), [(True, BLOCKED_TIMEOUT_S), (False, STALLED_TIMEOUT_S)])
+def test_branches_that_wait_for_a_missing_release_raise_the_lease(is_blocked, timeout_s):
+    driver = create_nearly_full_metro()
+    links = driver.plan.links[driver.plan.links["source"] == 0]
+    *_, survivor = edges = links["target"][np.argsort(-links["reserved_kbps"].astype(int))].tolist()
+    set_unavailable_edges(driver, "loss", edges[:2])
+    driver.engine.handle_report(NodeReport(survivor, 1, driver.plan.epoch, unserved_channels=[0] * is_blocked))
+    assert list_leased_rates_mbps(driver.run_for(timeout_s - 0.05, is_acknowledging=False)) == [25]
+    driver.run_for(0.1, is_acknowledging=False)
+    assert get_lease(driver.plan).leased_mbps == 1000
+
+
+def test_trunk_that_takes_over_traffic_gets_its_headroom_at_once():
+    """The repairs require that rate for their replay."""
+    tariff = {"lease_sizes_mbps": (1000,), "min_term_s": 1e7, "committed_mbps": 15}
+    trunks = [create_trunk(0, 1), create_trunk(0, 2), replace(create_trunk(2, 1, PRICE), **tariff)]
+    driver = EngineDriver(
+        create_topology([3, 1], trunks, [create_channel(each, 2000) for each in range(6)]), METRO_PAIRS
+    )
+    driver.settle(20)
+    assert list_leased_rates_mbps(driver.results) == [15]
+    driver.engine.set_lost(frozenset(), frozenset({(0, 1)}))
+    assert list_leased_rates_mbps(driver.run_for(0.01)) == [1000]

@@ -8,6 +8,7 @@ from msgspec.structs import replace
 
 from relaytree.model.scenario import DEMAND_DTYPE, Fault, Operation, Scenario
 from relaytree.testbed.history.events import read_event_logs
+from relaytree.testbed.history.manifest import LoadSettings
 from relaytree.testbed.load.timing import sleep_until
 from tests.bill_model.test_leased_scenarios import lease_trunks
 from tests.support.cluster import assert_passed, create_scenario
@@ -109,3 +110,15 @@ def test_resume_is_served_behind_a_nearly_full_lease(tmp_path, size_mbps, term_s
     requests = [stream.request for stream in read_streams(tmp_path)]
     assert [request.message for request in requests if request.reason == "capacity"] == []
     assert (requests[-1].outcome, requests[-1].after_sequence is not None, requests[-1].gaps) == ("closed", True, [])
+
+
+@pytest.mark.parametrize("action", ["terminate", "drain", "kill", "pause"])
+def test_outages_of_the_edges_raise_no_nearly_full_lease(tmp_path, action):
+    trunk = replace(create_trunk(0, 1), lease_sizes_mbps=(1000,), min_term_s=86400, committed_mbps=25)
+    topology = create_topology([3], [trunk], [create_channel(index, 2000) for index in range(6)])
+    demand = np.array([(0, channel, edge, 1) for channel in range(6) for edge in (1, 2, 3)], DEMAND_DTYPE)
+    field, event_type = ("faults", Fault) if action in ("kill", "pause") else ("operations", Operation)
+    events = tuple(event_type(7.0 * edge, action, f"node:node-{edge}", 2.0) for edge in (1, 2, 3))
+    report, _ = simulate_scenario(Scenario(topology, demand, **{field: events}), tmp_path, 28, load=LoadSettings())
+    assert_passed(report)
+    assert {kbps for leases in read_leases(tmp_path) for _, _, kbps in leases} == {25_000}

@@ -3,7 +3,6 @@
 import math
 from collections import deque
 from collections.abc import Iterable, Iterator, Sequence
-from functools import partial
 from typing import Any
 
 import msgspec
@@ -23,6 +22,7 @@ from relaytree.model.reports import NodeReport
 from relaytree.model.sizing import Descriptor
 from relaytree.model.topology import Channel, Node, Site, Topology, Trunk
 from relaytree.planning.capacity.descriptor_raises import DescriptorRaises
+from relaytree.planning.capacity.lease_rises import LeaseRequirements
 from relaytree.planning.capacity.reservations import (
     Acknowledgements,
     estimate_lease_requirements,
@@ -50,7 +50,6 @@ from relaytree.planning.routing.descriptors import select_measured_descriptors
 from relaytree.planning.routing.refusals import create_refusals, find_unserved_pairs
 from relaytree.planning.routing.relief import Relief
 from relaytree.planning.settings import PlannerSettings, Protection
-from relaytree.planning.steiner.graph import Floats
 from relaytree.planning.strategy import Strategy
 from relaytree.planning.tables.route_tables import encode_routes
 from relaytree.planning.tables.state import ACTIVE, ADMITTED, WATCHED
@@ -462,9 +461,9 @@ class PlanningEngine:
         planner.reconciler.remove_excess_overlaps()
         self._is_renewal_due |= planner.demand.growth.pop_release(planner.demand.session_duration_s, now_s)
         is_renewing = self._update_headroom(now_s) and self._check_renewal(now_s)
-        planner.editor.remove_widenings(partial(self._estimate_lease_requirements, now_s, False))
+        planner.editor.remove_widenings(lambda: self._estimate_lease_requirements(now_s, False).total_kbps)
         if planner.network.tariffs.has_terms:
-            planner.descriptors.fit_guesses_to_leases(partial(self._estimate_lease_requirements, now_s), is_full)
+            self._fit_demand_to_leases(is_full, now_s)
         if has_moved or self._count_unserved_pairs() < ordered_count:  # The sizing of the headroom serves pairs too.
             self._is_headroom_stale |= planner.enforce_admission_order()
         is_renewing &= not self._failover.has_former_trees(now_s)  # Those have only leases.
@@ -576,6 +575,7 @@ class PlanningEngine:
         transfer = planner.evacuation.transfer
         if transfer is not None and transfer.is_complete(self._moves, self._temporary_rates.live_requests):
             yield -math.inf, evacuation_cause
+        yield planner.leases.rises.get_deadline_s(), Cause.BLOCKED
         yield self._relief.get_deadline_s(), Cause.BLOCKED
         yield self._unadmitted_pairs.get_deadline_s(), Cause.BLOCKED
         yield self._failover.get_deadline_s(), Cause.AVAILABILITY
@@ -825,15 +825,36 @@ class PlanningEngine:
             raise_leaf_spare(planner.network)
         return is_sized
 
-    def _estimate_lease_requirements(self, now_s: float, has_new_descriptors: bool) -> Floats:
-        """Return the rate that each trunk's lease must cover, once the headroom fits the adopted descriptors."""
+    def _fit_demand_to_leases(self, is_full: bool, now_s: float) -> None:
+        """Requests without a publisher, and the guesses for new streams, must raise no lease that has a term."""
+        planner, network, rises = self._planner, self._planner.network, self._planner.leases.rises
+        unserved_pairs = self._reported_routes.list_unserved_pairs(*network.state.parents.shape)
+        is_blocked = (network.state.flags[unserved_pairs] & ACTIVE != 0) & ~planner.demand.is_off_air[unserved_pairs[0]]
+        rises.start_epoch(now_s, not self._find_unreported_nodes().any(), bool(is_blocked.any()))
+        if len(planner.precedence.find_idle_pairs()[0]):
+            is_exceeded = self._estimate_lease_requirements(now_s, False).total_kbps > network.lease_targets_kbps
+            if (is_exceeded & (network.tariffs.terms_s > 0)).any():
+                planner.precedence.withdraw_idle_pairs()
+                self._is_headroom_stale = True
+                self._update_headroom(now_s)
+                planner.precedence.withdraw_idle_pairs()  # The sizing of the headroom serves pairs too.
+        planner.descriptors.fit_guesses_to_leases(
+            lambda has_changed: rises.select_covered_kbps(self._estimate_lease_requirements(now_s, has_changed)),
+            is_full,
+        )
+
+    def _estimate_lease_requirements(self, now_s: float, has_new_descriptors: bool) -> LeaseRequirements:
+        """Return the rates that each trunk requires, once the headroom fits the adopted descriptors."""
         planner = self._planner
         if has_new_descriptors:
             self._is_headroom_stale = True
             self._update_headroom(now_s)
         floor_kbps = planner.floors.compute_floors_kbps(self._floor_kbps)
-        required_kbps = estimate_lease_requirements(planner.network, self.plan.epoch + 1, floor_kbps)
-        return required_kbps + planner.graph.estimate_unsized_headroom_kbps()
+        requirements = estimate_lease_requirements(planner.network, self.plan.epoch + 1, floor_kbps)
+        unsized_kbps = planner.graph.estimate_unsized_headroom_kbps()
+        return requirements._replace(
+            steady_kbps=requirements.steady_kbps + unsized_kbps, total_kbps=requirements.total_kbps + unsized_kbps
+        )
 
     def _find_unreported_nodes(self) -> NDArray[np.bool_]:
         is_unreported = ~self._planner.network.is_node_removed
@@ -869,6 +890,7 @@ class PlanningEngine:
         early_kbps = self._failover.add_early_links(network)
         resume_kbps = compute_resume_rates_kbps(network, planner.disconnected_pairs, editor.now_s)
         planner.leases.set_time(editor.now_s + self._unix_time_offset_s)
+        had_fault_excess = planner.leases.rises.has_fault_excess
         links, components_kbps, self._is_raise_waiting = issue_reservations(
             network,
             planner.leases,
@@ -880,6 +902,9 @@ class PlanningEngine:
             early_kbps,
             planner.floors.compute_floors_kbps(self._floor_kbps),
         )
+        if (planner.leases.rises.has_fault_excess != had_fault_excess).any():  # For `unprotected_pair_count`.
+            self._is_headroom_stale = True
+            self.request_epoch()
         planner.events.lower_join_limits(links)
         self._failover.update_readiness(self._get_origin_inputs())
         self._has_unreleased_links = bool((links["reserved_kbps"] > links["limit_kbps"]).any())

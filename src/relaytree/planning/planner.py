@@ -20,6 +20,7 @@ from relaytree.planning.availability.lost_origins import LostOrigins
 from relaytree.planning.availability.site_graph import SiteGraph
 from relaytree.planning.availability.slow_links import SlowLinks
 from relaytree.planning.capacity.event_capacity import EventCapacity
+from relaytree.planning.capacity.lease_rises import LeaseRises
 from relaytree.planning.capacity.leases import Leases
 from relaytree.planning.capacity.link_floors import LinkFloors
 from relaytree.planning.capacity.reservations import find_short_links, restore_reservations
@@ -77,6 +78,12 @@ _MAX_STEPPED_ATTEMPT_COUNT = 2
 _MAX_UNSPLIT_PAIR_COUNT = 50_000  # With more, an epoch may pass between the layouts of the lanes and the standby plane.
 
 
+def _collect_unavailable(
+    directives: Directives, nodes: frozenset[int], trunks: frozenset[tuple[int, int]]
+) -> frozenset[int | tuple[int, int]]:
+    return nodes | trunks | directives.drained_nodes | directives.drained_trunks
+
+
 class Planner:
     def __init__(
         self,
@@ -89,8 +96,9 @@ class Planner:
         """Continue from `saved_plan`, whose topology may have fewer sites, nodes and channels than `topology`."""
         self._settings, self._rng = settings, np.random.default_rng(_SHUFFLE_SEED)
         self.network = Network(topology, descriptors, settings.has_data_tls)
-        self.leases = Leases(self.network)
         self.demand = Demand(self.network)
+        unavailable = _collect_unavailable(saved_plan.directives, saved_plan.lost_nodes, saved_plan.lost_trunks)
+        self.leases = Leases(self.network, LeaseRises(self.network, self.demand, unavailable))
         self.graph = SiteGraph(self.network, settings)
         set_standby_queue_delay(self.network, self.graph.fastest_ms)
         self.editor = TreeEditor(self.network, self.graph, settings, strategy)
@@ -185,6 +193,8 @@ class Planner:
         self._has_events = bool(directives.events)
         self._event_substitutes.record_routes(directives.events)
         self._is_drained = np.isin(nodes, list(directives.drained_nodes | impaired_nodes))
+        unavailable = _collect_unavailable(directives, lost_nodes | impaired_nodes, lost_trunks | impaired_trunks)
+        self.leases.rises.record_availability(unavailable, self.editor.now_s)
         release_floors(network)
         self.precedence.start_hold(np.flatnonzero(self._is_lost & (network.state.nodes["rank"] < UNUSABLE)))
         old_trunk_ranks = self._rank_trunks()
@@ -205,6 +215,7 @@ class Planner:
         if not is_changed.any():
             return
         state.nodes["is_partitioned"] = is_partitioned
+        self.leases.rises.start_settling(self.editor.now_s)
         state.hops["is_partitioned"][state.hop_indexes.diagonal()] = self.network.sum_by_site(is_partitioned) > 0
         state.route_states[:, state.nodes["site"][is_changed]] = STALE
         damaged_channels, healed_channels = (
@@ -398,6 +409,8 @@ class Planner:
         lacks_backup = branches["is_unprotected"].copy()
         if self._settings.protection != Protection.NONE:
             yield from self._bypasses.iterate_spare(branches, lacks_backup, step_count)
+        if (has_fault_excess := self.leases.rises.has_fault_excess).any():
+            is_short = find_short_links(self.network, has_fault_excess)
         if is_short.any():
             yield from self._iterate_protection(branches, is_short, step_count)
         spare_kbps = self.network.state.headrooms["protection_kbps"][: self.network.link_count]

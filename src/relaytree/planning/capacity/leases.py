@@ -1,7 +1,8 @@
 """Each trunk's lease, from epoch to epoch. See journal/leases.md.
 
 A lease covers the reservations of every epoch. It rises in the epoch in which the promised rates require that, so it
-precedes the traffic by the join headroom. It falls after its term, when a lower one has sufficed for `HOLD_DURATION_S`.
+precedes the traffic by the join headroom, unless `LeaseRises` defers that. It falls after its term, when a lower one
+has sufficed for `HOLD_DURATION_S`.
 A fall has two phases: the reservations are limited to the *target*, and the lease follows when they are released.
 The target is the larger of the commitment and the *ordered* rate, which the planner has chosen.
 """
@@ -9,6 +10,7 @@ The target is the larger of the commitment and the *ordered* rate, which the pla
 import numpy as np
 
 from relaytree.model.plan import LEASE_DTYPE, Plan, Table
+from relaytree.planning.capacity.lease_rises import LeaseRises
 from relaytree.planning.steiner.graph import Floats
 from relaytree.planning.tables.network import Network
 from relaytree.planning.tables.saved_state import SavedLease, decode_state
@@ -20,12 +22,12 @@ _MIN_PREPAID_TERM_S = 3600.0
 
 
 class Leases:
-    """Call `limit_reservations` and then `record_reservations` for each epoch. All its state is in the plan."""
+    """Call `limit_reservations` and then `record_reservations` for each epoch. Its own state is in the plan."""
 
-    def __init__(self, network: Network) -> None:
+    def __init__(self, network: Network, rises: LeaseRises) -> None:
         self._network, self._tariffs, trunks = network, network.tariffs, network.trunks
         self._order = np.lexsort((trunks["target_site"], trunks["source_site"]))
-        self._unix_time_s = 0.0
+        self.rises, self._unix_time_s = rises, 0.0
         self._clear_leases()
 
     def has_leases(self) -> bool:
@@ -41,6 +43,7 @@ class Leases:
     def restore_plan(self, plan: Plan) -> None:
         """Adopt the leases of `plan`. Its topology may have other trunks and tariffs."""
         self._clear_leases()
+        self.rises.has_fault_excess[:] = False
         has_history = self._tariffs.has_history
         indexes = {trunk.sites: index for index, trunk in enumerate(self._network.topology.trunks)}
         old_trunks = {trunk.sites: trunk for trunk in plan.topology.trunks}
@@ -55,6 +58,7 @@ class Leases:
             self._leased_kbps[index], self._term_end_times_s[index] = leased_kbps, end_time_s
             self._ordered_kbps[index], self._terms_s[index] = row.ordered_kbps, row.term_s
             self._hold_start_times_s[index], self._lower_kbps[index] = row.hold_start_time_s, row.lower_kbps
+            self.rises.has_fault_excess[index] = row.has_fault_excess
         self._leased_kbps = np.maximum(self._leased_kbps, self._update_targets())
 
     def get_prepaid_kbps(self) -> Floats:
@@ -115,7 +119,13 @@ class Leases:
             return []
         is_saved = (self._tariffs.has_history & (self._leased_kbps > 0)) | (self._ordered_kbps > 0)
         rows, trunks = np.flatnonzero(is_saved), self._network.trunks
-        columns = self._ordered_kbps, self._terms_s, self._hold_start_times_s, self._lower_kbps
+        columns = (
+            self._ordered_kbps,
+            self._terms_s,
+            self._hold_start_times_s,
+            self._lower_kbps,
+            self.rises.has_fault_excess,
+        )
         values = (column[rows].tolist() for column in (trunks["source_site"], trunks["target_site"], *columns))
         return list(map(SavedLease, *values))
 

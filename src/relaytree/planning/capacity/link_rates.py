@@ -287,6 +287,11 @@ def sum_promised_kbps(requests: Indexes) -> NDArray[np.int64]:
     return np.asarray(np.maximum(limits_kbps, requests[:, _ADMITTED]))
 
 
+def sum_served_kbps(requests: Indexes) -> NDArray[np.int64]:
+    """Return each link's reservation for its branches and their floor."""
+    return np.asarray(np.maximum(requests[:, _REQUIRED] + requests[:, SERVED].astype(np.int64), requests[:, _ADMITTED]))
+
+
 def sum_requested_kbps(requests: Indexes, old_kbps: Floats) -> Floats:
     """Return each link's whole reservation, without what depends on the unreleased part of `old_kbps`."""
     limits_kbps = requests[:, _REQUIRED] + requests[:, :CLASS_COUNT].sum(axis=1, dtype=np.int64)

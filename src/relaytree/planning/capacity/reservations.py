@@ -16,6 +16,7 @@ from numpy.typing import NDArray
 from relaytree.model.plan import LINK_DTYPE, Table, compute_pair_keys
 from relaytree.model.plan_delta import select_rows
 from relaytree.model.sizing import BURST_DURATION_S, BURST_SIZE_BYTES
+from relaytree.planning.capacity.lease_rises import LeaseRequirements
 from relaytree.planning.capacity.leases import Leases
 from relaytree.planning.capacity.link_rates import (
     COLUMN_COUNT,
@@ -29,6 +30,7 @@ from relaytree.planning.capacity.link_rates import (
     select_full_links,
     sum_promised_kbps,
     sum_requested_kbps,
+    sum_served_kbps,
     write_rates,
     write_sort_keys,
 )
@@ -85,13 +87,19 @@ class Acknowledgements:
         return epochs
 
 
-def find_short_links(network: Network) -> NDArray[np.bool_]:
-    """Return whether each link's failure spare exceeds what the capacities leave."""
-    state, links = network.state, network.links
+def find_short_links(network: Network, is_lease_limit: NDArray[np.bool_] | None = None) -> NDArray[np.bool_]:
+    """Return whether each link's failure spare exceeds what the capacities leave.
+
+    `is_lease_limit` selects the trunks whose lease counts as their capacity.
+    """
+    state, links, hop_kbps = network.state, network.links, network.state.hops["capacity_kbps"].copy()
+    if is_lease_limit is not None:
+        trunks = np.flatnonzero(is_lease_limit)
+        hop_kbps[trunks] = np.minimum(hop_kbps[trunks], network.lease_targets_kbps[trunks])
     spare_kbps = state.headrooms["protection_kbps"][: len(links)].astype(np.float64)
     rates_kbps = links["required_kbps"] + spare_kbps
     is_node_full = np.bincount(links["source"], rates_kbps, len(state.nodes)) > state.nodes["egress_kbps"]
-    is_hop_full = np.bincount(links["hop"], rates_kbps, len(state.hops)) > state.hops["capacity_kbps"]
+    is_hop_full = np.bincount(links["hop"], rates_kbps, len(state.hops)) > hop_kbps
     return np.asarray((spare_kbps > 0) & (is_node_full[links["source"]] | is_hop_full[links["hop"]]))
 
 
@@ -266,27 +274,43 @@ def _copy_rows(table: Indexes, rows: Positions, selection: Indexes, is_scatter: 
             target[column] = source[column]
 
 
-def _sum_lease_requirements(network: Network, epoch: int, rows: Positions, requests: Indexes) -> Floats:
-    """Return the rate that each trunk's lease must cover. `requests` has the lasting classes of the links `rows`."""
+def _sum_lease_requirements(network: Network, epoch: int, rows: Positions, requests: Indexes) -> LeaseRequirements:
+    """`requests` has the lasting classes of the links `rows`."""
     state, links, ledger = network.state, network.links, network.state.ledger[: network.link_count]
     is_lost = state.nodes["rank"] == UNUSABLE
-    is_overdue = is_lost[links["source"]] | is_lost[links["target"]] | ~state.hops["is_usable"][links["hop"]]
-    is_overdue |= ledger["lowered_epoch"] < epoch - _MAX_RELEASE_EPOCH_COUNT
+    is_unusable = is_lost[links["source"]] | is_lost[links["target"]] | ~state.hops["is_usable"][links["hop"]]
+    is_overdue = is_unusable | (ledger["lowered_epoch"] < epoch - _MAX_RELEASE_EPOCH_COUNT)
     is_overdue &= ledger["reserved_kbps"] > ledger["limit_kbps"]
-    promised_kbps = np.where(
+    unreleased_kbps = np.where(
         is_overdue, ledger["reserved_kbps"], ledger["excess_kbps"].clip(0, ledger["reserved_kbps"])
     )
-    promised_kbps[rows] = np.maximum(promised_kbps[rows], sum_promised_kbps(requests))
-    required_kbps = network.sum_by_trunk(promised_kbps)
-    if (has_term_only := network.tariffs.has_history & ~network.tariffs.has_sizes).any():
+    served_kbps, promised_kbps, requested_kbps = np.zeros((3, len(links)))
+    served_kbps[rows], promised_kbps[rows] = sum_served_kbps(requests), sum_promised_kbps(requests)
+    overlap_kbps = np.bincount(network.overlaps["link"], network.overlaps["rate_kbps"], len(links))
+    overlap_kbps = served_kbps * (overlap_kbps / links["rate_kbps"].clip(1)).clip(max=1)
+    has_term_only = network.tariffs.has_history & ~network.tariffs.has_sizes
+    if has_term_only.any():
+        requested_kbps[rows] = sum_requested_kbps(requests, ledger["reserved_kbps"][rows])
+
+    def sum_with_headroom(min_kbps: Floats | float, omitted_kbps: Floats | float) -> Floats:
+        required_kbps = network.sum_by_trunk(np.maximum(promised_kbps - omitted_kbps, min_kbps))
+        if not has_term_only.any():
+            return required_kbps
         # No rounding leaves such a lease a free part, so it has the optional headroom, and room for one replay.
-        backlog_kbps = _compute_replay_room_kbps(network, required_kbps)
-        promised_kbps[rows] = np.maximum(
-            promised_kbps[rows], sum_requested_kbps(requests, ledger["reserved_kbps"][rows])
+        whole_kbps = network.sum_by_trunk(
+            np.maximum(np.maximum(promised_kbps, requested_kbps) - omitted_kbps, min_kbps)
         )
-        whole_kbps = np.maximum(network.sum_by_trunk(promised_kbps), required_kbps + backlog_kbps)
-        required_kbps = np.where(has_term_only, whole_kbps, required_kbps)
-    return required_kbps
+        whole_kbps = np.maximum(whole_kbps, required_kbps + _compute_replay_room_kbps(network, required_kbps))
+        return np.where(has_term_only, whole_kbps, required_kbps)
+
+    sums_kbps = (
+        network.sum_by_trunk(served_kbps - overlap_kbps),
+        network.sum_by_trunk(np.maximum(served_kbps, np.where(is_unusable, ledger["reserved_kbps"], unreleased_kbps))),
+        sum_with_headroom(0.0, overlap_kbps),
+        sum_with_headroom(unreleased_kbps, 0.0),
+    )
+    # Unreleased reservations and their successors can sum to more than the capacity, which is never reserved.
+    return LeaseRequirements._make(np.minimum(each, network.trunks["capacity_kbps"]) for each in sums_kbps)
 
 
 def _compute_replay_room_kbps(network: Network, required_kbps: Floats) -> Floats:
@@ -302,12 +326,11 @@ def _sum_promised_by_trunk(network: Network, rows: Positions, requests: Indexes)
     return sums_kbps[: len(network.trunks)].astype(np.float64)
 
 
-def estimate_lease_requirements(network: Network, epoch: int, floor_kbps: Floats) -> Floats:
-    """Return the rate that each trunk's lease would have to cover in `epoch`."""
+def estimate_lease_requirements(network: Network, epoch: int, floor_kbps: Floats) -> LeaseRequirements:
+    """Return the rates that each trunk would require in `epoch`."""
     no_rates_kbps, rows = np.zeros(network.link_count), np.flatnonzero(network.links["hop"] < len(network.trunks))
     inputs = _create_rate_inputs(network, False, {}, no_rates_kbps, no_rates_kbps, floor_kbps)
-    required_kbps = _sum_lease_requirements(network, epoch, rows, _request_lasting_rates(inputs, rows))
-    return np.asarray(np.minimum(required_kbps, network.trunks["capacity_kbps"]))
+    return _sum_lease_requirements(network, epoch, rows, _request_lasting_rates(inputs, rows))
 
 
 def _request_lasting_rates(inputs: RateInputs, rows: Positions) -> Indexes:
@@ -356,12 +379,13 @@ def _grant_requests(
         lasting_requests = _request_lasting_rates(steady_inputs, rows)
         temporary_kbps = _sum_promised_by_trunk(network, rows, full_requests)
         temporary_kbps -= _sum_promised_by_trunk(network, rows, lasting_requests)
-        required_kbps = _sum_lease_requirements(network, epoch, rows, divide_rows(lasting_requests))
+        requirements = _sum_lease_requirements(network, epoch, rows, divide_rows(lasting_requests))
+        required_kbps = leases.rises.select_covered_kbps(requirements)
         # Without a term, a rise is billed only for the hold time, so no stream ends for lack of room for its replay.
         temporary_kbps = np.minimum(temporary_kbps, _compute_replay_room_kbps(network, required_kbps)).clip(0)
-        required_kbps = required_kbps + temporary_kbps * (network.tariffs.terms_s == 0)
-        # Unreleased reservations and their successors can sum to more than the capacity, which is never reserved.
-        max_kbps = leases.limit_reservations(np.minimum(required_kbps, network.trunks["capacity_kbps"]))
+        max_kbps = leases.limit_reservations(required_kbps + temporary_kbps * (network.tariffs.terms_s == 0))
+        if network.tariffs.has_terms:
+            leases.rises.record_requirements(requirements)
         leased_kbps[trunks] = np.minimum(leased_kbps[trunks], max_kbps)
         optional_kbps[trunks] = np.where(network.tariffs.has_sizes, leased_kbps[trunks], capacities_kbps[trunks])
         if inputs.headrooms is not steady_inputs.headrooms:

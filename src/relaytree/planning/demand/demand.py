@@ -16,6 +16,7 @@ from relaytree.planning.tables.state import (
     ADMITTED,
     EXPECTED,
     PINNED,
+    REQUESTED,
     STANDBY,
     TOGGLED,
     WAITING,
@@ -198,25 +199,35 @@ class Demand:
         is_majority = self._network.sum_by_site(~has_role) > self._network.sum_by_site(has_role)
         return np.asarray(~has_role & is_majority[state.nodes["site"]] & state.channels["follows_lane"].any())
 
+    def _find_idle_channels(self) -> NDArray[np.bool_]:
+        """Return whether each channel is off the air and has viewers, all of whom wait for a publisher."""
+        is_idle = self.is_off_air & self.site_viewers.any(axis=1)
+        flags = self._network.state.flags[is_idle] & (REQUESTED | WAITING)
+        is_idle[is_idle] = ((flags & REQUESTED == 0) | (flags == WATCHED | WAITING)).all(axis=1)
+        return np.asarray(is_idle)
+
     def forecast_arrivals(self, horizon_s: float, now_s: float) -> tuple[Rates, Rates | None]:
         """Return the argument of `iterate_join_headroom`, and write each node's `arrival_share`.
 
         The second result is the same without the growth. It is None unless there is growth, and a trunk has a term.
         """
-        nodes = self._network.state.nodes
-        rates = self._forecast.compute_arrival_rates(self.site_viewers, now_s)
+        nodes, site_viewers = self._network.state.nodes, self.site_viewers
+        if self._network.tariffs.has_terms and self.is_off_air.any():  # Such requests must not raise a lease.
+            site_viewers = site_viewers * ~self._find_idle_channels()[:, None]
+            self._forecast.discard_departures(self.is_off_air)
+        rates = self._forecast.compute_arrival_rates(site_viewers, now_s)
         horizon_s = min(horizon_s, max(_MAX_TURNOVER * self._forecast.session_duration_s, _MIN_HORIZON_S))
         # A steered viewer goes to an edge that has its channel, or to one that `viewer_edges` has reserved.
         pair_counts, sum_by_site = self._forecast.edge_pair_counts, self._network.sum_by_site
         steered_shares = sum_by_site(self.viewer_edges.steered_shares * pair_counts) / sum_by_site(pair_counts).clip(1)
         horizons_s = (horizon_s * (1 - steered_shares)).astype(np.float32)
         arrivals: NDArray[np.float32] = np.multiply(rates, horizons_s, out=rates)
-        start_rates = self._forecast.compute_start_rates(self.site_viewers)
+        start_rates = self._forecast.compute_start_rates(site_viewers)
         arrivals += np.multiply(start_rates, np.float32(horizon_s), out=start_rates)
         edge_counts = sum_by_site(nodes["is_edge"] & ~self._network.is_node_removed)
         steady_arrivals = arrivals.copy() if self._network.tariffs.has_terms else None
-        self.growth.add_arrivals(arrivals, self.site_viewers, edge_counts, self.session_duration_s, horizon_s, now_s)
-        self.last_viewer_times_s[self.site_viewers.any(axis=0)] = now_s
+        self.growth.add_arrivals(arrivals, site_viewers, edge_counts, self.session_duration_s, horizon_s, now_s)
+        self.last_viewer_times_s[site_viewers.any(axis=0)] = now_s
         arrivals[:, self.last_viewer_times_s < now_s - SITE_IDLE_TIMEOUT_S] = -1
         arrivals[self._network.is_channel_removed | (horizon_s == 0)] = -1
         is_steered = (steered_shares >= _MIN_STEERED_SHARE) & (sum_by_site(pair_counts) >= _MIN_STEERED_PAIR_COUNT)

@@ -47,6 +47,10 @@ class Forecast:
         np.add.at(self._departure_counts, channels, np.maximum(old_counts.astype(np.float64) - new_counts, 0))
         np.add.at(self.edge_pair_counts, edges, (new_counts > 0).astype(np.float64) - (old_counts > 0))
 
+    def discard_departures(self, is_discarded: NDArray[np.bool_]) -> None:
+        """Omit the departures since the last `compute_arrival_rates` of the channels that `is_discarded` selects."""
+        self._departure_counts[is_discarded] = 0
+
     def get_edge_shares(self, is_edge: NDArray[np.bool_]) -> NDArray[np.float64]:
         """Return each node's share of its site's arrivals, by its number of channels, which no surge can dominate."""
         weights = (self.edge_pair_counts + 1) * is_edge

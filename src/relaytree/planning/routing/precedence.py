@@ -38,6 +38,7 @@ from relaytree.planning.tables.state import (
     ACTIVE,
     EXPECTED,
     REQUESTED,
+    UNUSABLE,
     WAITING,
     WATCHED,
     Positions,
@@ -129,18 +130,38 @@ class Precedence:
             network.state.flags[select_pairs(pairs, network.state.flags[pairs] & WATCHED == 0)] |= WAITING
 
     def set_off_air_channels(self, is_off_air: NDArray[np.bool_]) -> bool:
-        """Replace `Demand.is_off_air`, and return whether that may change a refusal."""
+        """Replace `Demand.is_off_air`, and return whether that may change a refusal or a reservation."""
         demand, records = self._demand, self._network.state.channels
         is_changed, demand.is_off_air = is_off_air != demand.is_off_air, is_off_air
         self._record_served_pairs(np.flatnonzero(is_changed & ~records["is_changed"]))
         is_used = records["branch_count"] + records["unserved_count"] > 0
-        return bool((is_changed & is_used).any() and records["unserved_count"].any())
+        # On leases with a term, their waiting pairs have no join headroom, and possibly no branch.
+        is_starting = is_changed & is_used & ~is_off_air & self._network.tariffs.has_terms
+        demand.is_changed |= is_starting
+        demand.changed_pair_count += int((records["served_count"] + records["unserved_count"])[is_starting].sum())
+        return bool(is_starting.any() or ((is_changed & is_used).any() and records["unserved_count"].any()))
 
     def mark_idle_pairs(self, streamless_pairs: Pairs) -> None:
         """Make the off-air pairs waiting whose edges report that they have only requests, and no open stream."""
         flags = self._network.state.flags
         is_idle = self._demand.is_off_air[streamless_pairs[0]] & (flags[streamless_pairs] & REQUESTED == WATCHED)
         flags[select_pairs(streamless_pairs, is_idle)] |= WAITING
+
+    def find_idle_pairs(self) -> Pairs:
+        """Return the waiting pairs of off-air channels that only viewers request, if any of them has a branch."""
+        network, flags = self._network, self._network.state.flags
+        channels = np.flatnonzero(self._demand.is_off_air & (network.state.channels["branch_count"] > 0))
+        pairs = find_flagged_pairs(network, channels, WAITING)
+        pairs = select_pairs(pairs, flags[pairs] & REQUESTED == WATCHED)
+        return select_pairs(pairs, np.isin(pairs[0], pairs[0][flags[pairs] & ACTIVE != 0]))
+
+    def withdraw_idle_pairs(self) -> None:
+        """Remove the branches of `find_idle_pairs`. They are served again when their channel gets a publisher."""
+        state, pairs = self._network.state, self.find_idle_pairs()
+        with withhold_pairs(self._network, pairs):
+            self._editor.admit_channels(sort_distinct(pairs[0]))
+        is_unserved = (state.flags[pairs] & ACTIVE == 0) & (state.nodes["rank"][pairs[1]] < UNUSABLE)
+        np.add.at(state.channels["unserved_count"], pairs[0][is_unserved], 1)
 
     def record_epoch(self, retained_channels: NDArray[np.intp]) -> None:
         """Admit the pairs that the epoch serves. `retained_channels` have branches, but have lost their origin."""

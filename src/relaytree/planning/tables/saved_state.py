@@ -30,6 +30,7 @@ class SavedLease(msgspec.Struct, array_like=True):
     term_s: float  # The trunk's `min_term_s`.
     hold_start_time_s: float  # The Unix time since which `lower_kbps` has sufficed, or infinity.
     lower_kbps: float
+    has_fault_excess: bool = False  # See `LeaseRises`.
 
 
 class SavedState(msgspec.Struct, array_like=True):
