@@ -65,14 +65,14 @@ def test_pair_that_gets_freed_capacity_has_failure_spare_or_counts_as_unprotecte
     AdmissionSequence(71750).run_steps(12)
 
 
-@pytest.mark.xfail(reason="AS3", strict=True, raises=AssertionError)
-def test_cut_of_one_second_ends_no_stream_on_full_trunks(monkeypatch):
+@pytest.mark.parametrize(
+    "seed", [73084, pytest.param(73366, marks=pytest.mark.xfail(reason="AS3", strict=True, raises=AssertionError))]
+)
+def test_cut_of_one_second_ends_no_stream_on_full_trunks(monkeypatch, seed):
     monkeypatch.setattr("relaytree.planning.routing.packing._MAX_MIGRATION_STEP_COUNT", 300_000)
-    for seed in (73084, 73366):
-        AdmissionSequence(seed).run_steps(12)
+    AdmissionSequence(seed).run_steps(12)
 
 
-@pytest.mark.xfail(reason="AS2", strict=True, raises=AssertionError)
 def test_returned_origin_keeps_no_live_pair_out_for_channels_without_a_publisher(monkeypatch):
     monkeypatch.setattr("relaytree.planning.routing.packing._MAX_MIGRATION_STEP_COUNT", 300_000)
     AdmissionSequence(71774).run_steps(12)

@@ -6,7 +6,7 @@ from numpy.typing import NDArray
 from relaytree.planning.availability.disconnected_pairs import RETURN_DURATION_S
 from relaytree.planning.demand.demand import Demand
 from relaytree.planning.tables.network import Network
-from relaytree.planning.tables.state import ACTIVE, PINNED
+from relaytree.planning.tables.state import ACTIVE, PINNED, REQUESTED, WAITING
 
 _RETENTION_S = 60.0
 
@@ -49,6 +49,8 @@ class LostOrigins:
             self._expiry_times_s[origin] = now_s + RETURN_DURATION_S
         self._expiry_times_s |= dict.fromkeys(lost_origins - self._lost_origins, now_s + _RETENTION_S)
         channels = self._find_channels(lost_origins - self._lost_origins)
+        # A mere relay has no stream, so its pin must not count as an admitted pair.
+        flags[channels] |= np.uint8(WAITING) * (flags[channels] & (ACTIVE | REQUESTED) == ACTIVE)
         bitmaps = map(bytes, np.packbits(flags[channels] & ACTIVE != 0, axis=1))
         node_bitmaps = self.node_bitmaps | dict(zip(channels.tolist(), bitmaps, strict=True))
         self._lost_origins = lost_origins

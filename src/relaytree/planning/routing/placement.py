@@ -144,7 +144,8 @@ def _select_relay(state: State, channel_index: int, site: int, sender: int, bran
     # In its own site, the origin is a relay that cannot fail separately and costs no extra branch.
     if nodes[sender].site == site and child_count <= nodes[sender].max_copy_count and not options.is_rebuilding:
         return sender
-    is_usable = old_relay != NO_NODE and nodes[old_relay].is_edge and nodes[old_relay].rank <= RESERVE_RELAY
+    max_rank = STANDBY if options.is_standby_kept else RESERVE_RELAY
+    is_usable = old_relay != NO_NODE and nodes[old_relay].is_edge and nodes[old_relay].rank <= max_rank
     if is_usable and options.move_cost == math.inf:
         return to_int(old_relay)
     is_loaded = old_relay != NO_NODE and state.flags[channel_index, old_relay] & ACTIVE != 0

@@ -64,6 +64,7 @@ OPTIONS_DTYPE = np.dtype(
         ("is_rebuilding", "?"),  # Local trees are built anew, also where the relay stays.
         ("is_gain_required", "?"),  # A change must serve more edges.
         ("is_restoring", "?"),
+        ("is_standby_kept", "?"),  # With an infinite `move_cost`, a standby that relays is not replaced either.
         ("is_incremental", "?"),  # Only `TOGGLED` edges changed, and the site trees only add sites to the current ones.
         ("has_node_routes", "?"),  # Each row of `relays` has the parent of every node, so nothing is placed.
         ("is_protected", "?"),

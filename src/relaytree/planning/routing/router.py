@@ -84,7 +84,8 @@ class Router:
                 self.serve_channels(channels, is_damaged=True)
             if self.former_trees or len(self._resolver.find_congested_channels(channels)):
                 undo_log.undo_changes()
-                editor.apply_trees(channels, self._connect_trees(editor.describe_channels(channels), trees))
+                trees = self._connect_trees(editor.describe_channels(channels), trees)
+                editor.apply_trees(channels, trees, is_standby_kept=True)  # A full trunk has no room for a move.
                 self._resolver.route_around_full_resources(channels)
         editor.admit_channels(np.unique(waiting_pairs[0]))
 
