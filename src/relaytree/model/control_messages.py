@@ -130,7 +130,7 @@ class ConfirmationBatch(_Message):
 class EpochReceipt(NamedTuple):
     """A frontend replaced `previous_epoch` with `epoch` at `time_s` of its monotonic clock."""
 
-    previous_epoch: Counter
+    previous_epoch: Counter  # After a start: the latest epoch of the nodes that have connected, or 0 without any.
     epoch: Counter
     time_s: float
 

@@ -69,5 +69,5 @@ class LateEpochs:
 
 
 def _find_receipt_time_s(receipts: Iterable[EpochReceipt], epoch: int) -> float | None:
-    """A frontend's first receipt shows only when that process started."""
+    """A receipt without a previous epoch shows only when its frontend started."""
     return next((receipt.time_s for receipt in receipts if 0 < receipt.previous_epoch < epoch <= receipt.epoch), None)

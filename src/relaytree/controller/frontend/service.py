@@ -286,7 +286,8 @@ class Frontend:
         builder, previous_hash = self.distributor.builder, last_chunk.previous_hash
         if builder is not None and not delta.is_snapshot and previous_hash not in (None, builder.epoch_hash):
             raise PlanDeltaError(f"epoch {delta.epoch} follows hash {previous_hash}; expected {builder.epoch_hash}")
-        receipt = EpochReceipt(self.distributor.epoch, delta.epoch, time.monotonic())
+        held_epochs = (session.held_epoch[0] for session in self._sessions.values())
+        receipt = EpochReceipt(self.distributor.epoch or max(held_epochs, default=0), delta.epoch, time.monotonic())
         self.distributor.apply_delta(delta, last_chunk.epoch_hash or "")
         self._receipts.append(receipt)
         for link in self.links:
