@@ -12,7 +12,12 @@ from relaytree.model.plan_delta import apply_delta, compute_delta, compute_snaps
 from relaytree.model.reports import NodeReport
 from relaytree.model.sizing import Descriptor
 from relaytree.planning.bill import compute_plan_bill, list_leases
-from relaytree.planning.capacity.lease_rises import BLOCKED_TIMEOUT_S, MAX_DEFERRAL_S, STALLED_TIMEOUT_S
+from relaytree.planning.capacity.lease_rises import (
+    BLOCKED_TIMEOUT_S,
+    MAX_DEFERRAL_S,
+    RECURRENCE_DURATION_S,
+    STALLED_TIMEOUT_S,
+)
 from relaytree.planning.capacity.leases import HOLD_DURATION_S
 from relaytree.planning.settings import PlannerSettings
 from relaytree.planning.tables.saved_state import decode_state, encode_state
@@ -550,3 +555,21 @@ def test_trunk_that_takes_over_traffic_gets_its_headroom_at_once():
     assert list_leased_rates_mbps(driver.results) == [15]
     driver.engine.set_lost(frozenset(), frozenset({(0, 1)}))
     assert list_leased_rates_mbps(driver.run_for(0.01)) == [1000]
+
+
+@pytest.mark.parametrize(
+    ("interval_s", "limits_kbps", "expected_mbps"),
+    [(3, (900_000, 0, 0), [5, 20]), (15, (900_000, 0, 0), [5]), (3, (0, 900_000, 0), [5])],
+)
+def test_only_recurring_backlogs_raise_a_lease_with_a_term(interval_s, limits_kbps, expected_mbps):
+    topology = create_leased_topology(lease_sizes_mbps=(5, 20, 1000), min_term_s=1000)
+    driver = EngineDriver(topology, FEW_PAIRS[:1], SETTINGS)
+    driver.settle()
+    links = driver.plan.links
+    requests = dict.fromkeys(links["target"][links["source"] == 0].tolist(), limits_kbps)
+    while driver.now_s < 2 * RECURRENCE_DURATION_S:
+        for each, duration_s in ((requests, 1), ({}, interval_s - 1)):
+            driver.engine.set_rate_requests(0, each)
+            driver.run_for(duration_s)
+        assert driver.now_s > RECURRENCE_DURATION_S or list_leased_rates_mbps(driver.results) == [5]
+    assert list_leased_rates_mbps(driver.results) == expected_mbps

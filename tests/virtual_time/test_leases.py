@@ -13,7 +13,7 @@ from relaytree.testbed.load.timing import sleep_until
 from tests.bill_model.test_leased_scenarios import lease_trunks
 from tests.support.cluster import assert_passed, create_scenario
 from tests.support.planning import create_channel, create_topology, create_trunk
-from tests.support.virtual_time import assert_live_after, read_streams, simulate_scenario
+from tests.support.virtual_time import assert_live_after, list_late_times_s, read_streams, simulate_scenario
 
 SIZE_MBPS = 200.0
 
@@ -122,3 +122,15 @@ def test_outages_of_the_edges_raise_no_nearly_full_lease(tmp_path, action):
     report, _ = simulate_scenario(Scenario(topology, demand, **{field: events}), tmp_path, 28, load=LoadSettings())
     assert_passed(report)
     assert {kbps for leases in read_leases(tmp_path) for _, _, kbps in leases} == {25_000}
+
+
+@pytest.mark.parametrize(
+    "start_s", [67, pytest.param(10, marks=pytest.mark.xfail(reason="XF4", strict=True, raises=AssertionError))]
+)
+def test_publisher_that_writes_every_three_seconds_is_on_time_behind_a_lease(tmp_path, start_s):
+    trunk = replace(create_trunk(0, 1, delay_ms=8), lease_sizes_mbps=(10, 30, 1000), min_term_s=86400)
+    topology, demand = create_topology([1], [trunk], [create_channel(0, 3000)]), np.array([(0, 0, 1, 1)], DEMAND_DTYPE)
+    stalls = tuple(Operation(float(time_s), "stall", "channel:channel-0", 2.99) for time_s in range(1, start_s + 6, 3))
+    simulate_scenario(Scenario(topology, demand, operations=stalls), tmp_path, start_s + 7)
+    (stream,) = read_streams(tmp_path)
+    assert [time_s for time_s in list_late_times_s([stream]) if time_s > start_s] == []

@@ -29,6 +29,7 @@ from relaytree.planning.capacity.reservations import (
     issue_reservations,
     release_earlier_limits,
     release_reservations,
+    tabulate_rates,
 )
 from relaytree.planning.capacity.temporary_rates import TemporaryRates
 from relaytree.planning.capacity.unadmitted_pairs import UnadmittedPairs
@@ -830,7 +831,8 @@ class PlanningEngine:
         planner, network, rises = self._planner, self._planner.network, self._planner.leases.rises
         unserved_pairs = self._reported_routes.list_unserved_pairs(*network.state.parents.shape)
         is_blocked = (network.state.flags[unserved_pairs] & ACTIVE != 0) & ~planner.demand.is_off_air[unserved_pairs[0]]
-        rises.start_epoch(now_s, not self._find_unreported_nodes().any(), bool(is_blocked.any()))
+        backlog_kbps = tabulate_rates(network, self._temporary_rates.live_requests)
+        rises.start_epoch(now_s, not self._find_unreported_nodes().any(), bool(is_blocked.any()), backlog_kbps)
         if len(planner.precedence.find_idle_pairs()[0]):
             is_exceeded = self._estimate_lease_requirements(now_s, False).total_kbps > network.lease_targets_kbps
             if (is_exceeded & (network.tariffs.terms_s > 0)).any():

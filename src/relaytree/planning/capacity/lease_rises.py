@@ -21,6 +21,8 @@ SETTLING_DURATION_S = 600.0
 MAX_DEFERRAL_S = 3600.0  # Any excess that lasts this long, or for the term if that is shorter, raises the lease.
 # Planned branches wait this long for a release: in all while an edge lacks a channel, and otherwise without progress.
 BLOCKED_TIMEOUT_S, STALLED_TIMEOUT_S = 0.5, 3.0
+# Backlogs of running streams are lasting demand if they have recurred for this long, without the longer pause.
+RECURRENCE_DURATION_S, _MAX_RECURRENCE_PAUSE_S = 60.0, 10.0
 # A trunk that was nearly idle before a fault is assumed to have required this share of its lease.
 _MIN_REFERENCE_UTILIZATION = 0.5
 _UNKNOWN_REFERENCE_UTILIZATION = 0.95  # For a planner that starts while a rise is deferred.
@@ -57,6 +59,9 @@ class LeaseRises:
         # Since when `total_kbps` and `branch_kbps` exceed the lease, and when the latter last fell. Otherwise infinite.
         self._excess_times_s, self._wait_times_s, self._progress_times_s = np.full((3, trunk_count), np.inf)
         self._min_branch_kbps = np.full(trunk_count, np.inf)
+        self._has_backlog = np.zeros(trunk_count, np.bool_)
+        # The first and the latest time of a series of backlogs that did not fit the lease.
+        self._first_backlog_times_s, self._last_backlog_times_s = np.full((2, trunk_count), -np.inf)
 
     def record_availability(self, unavailable: Hashable, now_s: float) -> None:
         """`unavailable` identifies the nodes and trunks that are out of service."""
@@ -67,8 +72,12 @@ class LeaseRises:
     def start_settling(self, now_s: float) -> None:
         self._settling_end_s = now_s + SETTLING_DURATION_S
 
-    def start_epoch(self, now_s: float, is_demand_known: bool, is_edge_blocked: bool) -> None:
-        """`is_demand_known`: every node has reported. `is_edge_blocked`: an edge lacks a planned channel."""
+    def start_epoch(self, now_s: float, is_demand_known: bool, is_edge_blocked: bool, backlog_kbps: Floats) -> None:
+        """`is_demand_known`: every node has reported. `is_edge_blocked`: an edge lacks a planned channel.
+
+        `backlog_kbps` has the limit that each link requests for its running streams, or 0.
+        """
+        self._has_backlog = self._network.sum_by_trunk(backlog_kbps) > 0
         self._now_s, self._is_demand_known, self._is_edge_blocked = now_s, is_demand_known, is_edge_blocked
 
     def get_deadline_s(self) -> float | None:
@@ -91,6 +100,13 @@ class LeaseRises:
         is_overdue |= (now_s >= self._wait_times_s + BLOCKED_TIMEOUT_S) & self._is_edge_blocked
         covered_kbps = np.maximum(leased_kbps, np.maximum(lasting_kbps, branch_kbps * is_overdue))
         return np.where(is_deferred, np.minimum(covered_kbps, total_kbps), total_kbps)
+
+    def check_recurring_backlogs(self, rates_kbps: Floats) -> NDArray[np.bool_]:
+        """Return whether each lease must cover `rates_kbps`, which include temporary rate. Call it once in an epoch."""
+        now_s, is_short = self._now_s, self._has_backlog & self._check_excess(rates_kbps) & ~self.has_fault_excess
+        self._first_backlog_times_s[now_s > self._last_backlog_times_s + _MAX_RECURRENCE_PAUSE_S] = now_s
+        self._last_backlog_times_s[is_short] = now_s
+        return np.asarray(is_short & (now_s >= self._first_backlog_times_s + RECURRENCE_DURATION_S))
 
     def record_requirements(self, requirements: LeaseRequirements) -> None:
         """Follows `Leases.limit_reservations`."""

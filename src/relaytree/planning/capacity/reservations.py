@@ -383,7 +383,9 @@ def _grant_requests(
         required_kbps = leases.rises.select_covered_kbps(requirements)
         # Without a term, a rise is billed only for the hold time, so no stream ends for lack of room for its replay.
         temporary_kbps = np.minimum(temporary_kbps, _compute_replay_room_kbps(network, required_kbps)).clip(0)
-        max_kbps = leases.limit_reservations(required_kbps + temporary_kbps * (network.tariffs.terms_s == 0))
+        is_recurring = leases.rises.check_recurring_backlogs(requirements.steady_kbps + temporary_kbps)
+        temporary_kbps *= (network.tariffs.terms_s == 0) | (is_recurring & network.tariffs.has_sizes)
+        max_kbps = leases.limit_reservations(required_kbps + temporary_kbps)
         if network.tariffs.has_terms:
             leases.rises.record_requirements(requirements)
         leased_kbps[trunks] = np.minimum(leased_kbps[trunks], max_kbps)
