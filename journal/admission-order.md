@@ -54,7 +54,7 @@ These runs precede the last corrections of the hold and the failover. Ten times 
 
 The sequences now also check after each step that `unprotected_pair_count` covers every stream without a backup path. That found [AS1](bugs/AS1-late-pair-lacks-spare.md), and the same seeds showed
 [AS2](bugs/AS2-returned-origin-keeps-idle-pairs.md). After the fix of AS1, 578 of 580 new sequences kept the invariants, with the short step budget. In seeds 73084 and 73366, a cut of 1 s ends a stream.
-Both fail before these changes too, and were not traced: known issue AS3. They may be the first limit below.
+Both fail before these changes too: [AS3](bugs/AS3-heal-finds-no-capacity.md).
 
 With the fixes of AD1, CP11, CP14, OF2, OF4, OF7, OF10 and OF13, curlew's bill with live VBR for 70 s stayed at 1.582 times its bound (59,597), in one run without an overloaded link.
 `benchmarks.planning_times curlew` ran four times beside the earlier code, on a busy host:

@@ -124,4 +124,4 @@ Both run the same planner, and the 11% of the first 20 s have two causes in the 
 - **The layout.** The nodes' run chose five lanes and 1,813 links, and rearranged them after 34 s. Seven orders of the joins in `simulate` all gave 1,536 to 1,555 links,
   and mean bills of 1,290 to 1,326. After the first full plan, the bills were 1,359 and 1,106. I did not find why the nodes' run chose another number of lanes.
 
-The nodes' run was not repeated with the change, so the difference of 5% is not shown.
+Repeated with the change, at d0be4293, the first 20 s cost 1,258 with the nodes and 1,296 in `simulate`, which is 3.1% more. The time after the first full plan was not repeated.

@@ -14,6 +14,7 @@ The first limit used the last sized spare, which is 0 on a trunk that the crowd 
 A bill is the reservations plus the unused rest of each lease. Pricing each link by its share of the lease was the alternative, but a lease without a link has no row then.
 
 Temporary rate first counted as promised, and [one stall bought a size for a year](bugs/OF1-stall-raises-lease.md). Those classes now stop at a lease with a term, and so do [a growth's headroom and a stream's guess](bugs/OF6-cold-start-raises-leases.md).
+[Moves, releases, the headroom after a fault and requests without a publisher](bugs/XF1-XF2-brief-demand-raises-lease.md) stop there too.
 The [state of a lease](bugs/AD2-apply-changes-leases.md) is all in the plan, and its times [move with the clock](bugs/CP12-term-follows-wrong-clock.md).
 
 ## Choosing the trunks

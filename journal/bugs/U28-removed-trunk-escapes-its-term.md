@@ -11,6 +11,9 @@ Keeping the obligation in the ledger was rejected: `status` and the preview woul
 
 **Cost.** A viewer that only this trunk could serve is refused for `capacity`, as for any trunk without some. `export` lists the trunk.
 
-**Still open.** A [late epoch](DC1-outage-is-billed-at-an-unsaved-epoch.md) stays overcharged if every frontend restarts. A restarted frontend cannot tell which epoch its nodes had before, so the nodes would have to report their receipts. That was not tried.
+**Still open.** A [late epoch](DC1-outage-is-billed-at-an-unsaved-epoch.md) stays overcharged if every frontend is down until the outage has ended. It then gets the leader's snapshot before any node has connected.
 
-**Test.** `test_removed_trunk_*` in `tests/end_to_end/test_lease_history.py` and `tests/planning/test_leases.py`. The open part is an expected failure in `tests/controller/test_late_epochs.py`.
+**Frontends that restart during the outage** get no plan until it ends, so their first receipt had no previous epoch. It now has the latest epoch of the nodes' hellos. On real processes, the late epoch's 23 s
+were then refunded, by the next epoch or by the first one 10 s later. Waiting for later hellos was not built: such a node may just have got the epoch from another frontend.
+
+**Test.** `test_removed_trunk_*` in `tests/end_to_end/test_lease_history.py` and `tests/planning/test_leases.py`. The frontends' part, with an expected failure, is in `tests/controller/test_late_epochs.py`.

@@ -8,6 +8,6 @@
 A lost relay's reservation and its successor's request then sum to more than the capacity, although the successor's raise waits for the release.
 
 **Fix.** The rate that a lease must cover is at most the capacity, as it already was in the planner's estimates. No reservation changes.
-With ample capacity the same sum still raises the lease, which is [XF2](XF1-XF2-brief-demand-raises-lease.md).
+With ample capacity the same sum still raised the lease, which was [XF2](XF1-XF2-brief-demand-raises-lease.md).
 
 **Test.** `test_lost_relay_raises_no_lease_above_the_capacity` in `tests/planning/test_leases.py`.
