@@ -45,3 +45,5 @@ After the outages above, full plans returned to 24.7 Mbit/s instead of 22.6, so 
 
 **Test.** From `test_lost_relay_raises_no_lease_with_a_term` on in `tests/planning/test_leases.py`, and `test_outages_of_the_edges_raise_no_nearly_full_lease` in `tests/virtual_time/test_leases.py`.
 The tests of guesses reported descriptors for channels without a publisher, so their reports now list the publishers too.
+
+Curlew has no leases, and its bill with live VBR for 70 s stayed at 1.582 times its bound (59,597), with this change and those of AS2 and AS3.

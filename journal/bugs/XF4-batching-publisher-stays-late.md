@@ -20,7 +20,7 @@ On virtual time, with 4 Mbit/s, bursts still triggered them, and the stream was 
 **Cost.** Nodes do not know the tariffs, so it also gives such publishers a floor of up to ten times their rate on trunks without a lease, whose bill was not measured. On an idle trunk of 20 ms without a lease, p99 is now 149 ms for 2 s and 483 ms for 3 s. The trunk of 45 ms was not run again.
 
 **Behind a lease with a term.** On virtual time, batches of 3 s behind a lease of 10 Mbit/s stayed at 0.93 s, and no floor raised the lease. The planner now treats backlogs that have not fitted a lease for 60 s,
-with pauses under 10 s, as lasting demand: the lease gets room for one replay, as without a term. The stream is then on time. The 60 s are meant to outlast one stall's backlog and the resumes that follow it.
+with pauses under 10 s, as lasting demand: the lease gets room for one replay, as without a term. With a next size of 30 Mbit/s, its batches then take 0.33 to 0.35 s, and single ones just over 0.4 s. With 100 Mbit/s, which the test has, it is on time. The 60 s are meant to outlast one stall's backlog and the resumes that follow it.
 The first minute stays late, and a lease without sizes has that room already, so it does not rise.
 
 **Test.** `test_only_recurring_batches_give_a_floor` in `tests/node/core/test_floors.py`, `test_only_recurring_backlogs_raise_a_lease_with_a_term` in `tests/planning/test_leases.py`,

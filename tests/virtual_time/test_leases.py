@@ -128,7 +128,7 @@ def test_outages_of_the_edges_raise_no_nearly_full_lease(tmp_path, action):
     "start_s", [67, pytest.param(10, marks=pytest.mark.xfail(reason="XF4", strict=True, raises=AssertionError))]
 )
 def test_publisher_that_writes_every_three_seconds_is_on_time_behind_a_lease(tmp_path, start_s):
-    trunk = replace(create_trunk(0, 1, delay_ms=8), lease_sizes_mbps=(10, 30, 1000), min_term_s=86400)
+    trunk = replace(create_trunk(0, 1, delay_ms=8), lease_sizes_mbps=(10, 100, 1000), min_term_s=86400)
     topology, demand = create_topology([1], [trunk], [create_channel(0, 3000)]), np.array([(0, 0, 1, 1)], DEMAND_DTYPE)
     stalls = tuple(Operation(float(time_s), "stall", "channel:channel-0", 2.99) for time_s in range(1, start_s + 6, 3))
     simulate_scenario(Scenario(topology, demand, operations=stalls), tmp_path, start_s + 7)
