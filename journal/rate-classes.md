@@ -6,7 +6,7 @@ resource it ran once per stage for every link: 1.35 s of each epoch at ten times
 **Decision.** A link writes one row of requests, once. A class is a rate that it adds, and a limit toward which the earlier classes count.
 One loop divides the limits class by class, and one the raises, both over the rows of the full resources only. A new class is a row of the table.
 
-**The aim was four classes: served, failure, join and temporary.** They are the first four, but five more follow. Every coarser order broke a
+**The aim was four classes: served, failure, join and temporary.** They are the first four, but six more follow. Every coarser order broke a
 test of visible behaviour:
 
 | attempt | what failed |

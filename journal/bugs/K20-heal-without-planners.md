@@ -19,8 +19,11 @@ links keep the headroom for its own joins.
 old epoch names for other channels. Without a leader, a viewer's join whose primary link is down now also asks the site's other sources. In 18 simulated heals,
 the standby regains all 12 channels instead of 2 to 5. Each such source costs a local round trip before a refusal.
 
-**Still open.** Heal headroom fills at most 95% of a resource, because each raise for a blocked join would otherwise wait for its release. The second fix needs
+**Third fix.** The channels of disconnected edges shared a class with their replays, which request several times as much and so may fill only 95% of a resource.
+They now have their own class, up to 99% like the join headroom. A sender at 97% regains all 8 pairs. While an edge is lost, that reserves up to 4% more of a full resource.
+
+**Still open.** The last 1% lets most raises for blocked joins precede a release, and the other links' spare and join headroom come first. The second fix needs
 a link from the new parent in the old epoch.
 
 **Tests.** In `tests/planning/test_planner_outage.py`: `test_heal_headroom_precedes_the_unused_rate_of_departed_channels`, the two with
-`lost_main_standby` in their names, and `test_site_behind_a_nearly_full_sender_regains_every_pair`, which is expected to fail.
+`lost_main_standby` in their names, and `test_site_behind_a_nearly_full_sender_regains_every_pair`, whose fuller case is expected to fail.

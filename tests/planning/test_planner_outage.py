@@ -225,10 +225,12 @@ def test_heal_headroom_precedes_the_unused_rate_of_departed_channels() -> None:
     assert list(request_pairs(start_overlay(PlanInspector(driver.plan, ())), healed_pairs)) == healed_pairs
 
 
-@pytest.mark.xfail(reason="K20", strict=True, raises=AssertionError)
-def test_site_behind_a_nearly_full_sender_regains_every_pair() -> None:
+@pytest.mark.parametrize(
+    "egress_mbps", [17.0, pytest.param(16.5, marks=pytest.mark.xfail(reason="K20", strict=True, raises=AssertionError))]
+)
+def test_site_behind_a_nearly_full_sender_regains_every_pair(egress_mbps: float) -> None:
     channels = [create_channel(index) for index in range(8)]
-    topology = create_topology([1, 1], [create_trunk(0, 1), create_trunk(0, 2)], channels, {ORIGIN: 17.0})
+    topology = create_topology([1, 1], [create_trunk(0, 1), create_trunk(0, 2)], channels, {ORIGIN: egress_mbps})
     pairs = list(product(range(8), (1, 2)))
     driver = EngineDriver(topology, pairs, PlannerSettings(protection=Protection.NONE, join_horizon_s=0.0))
     assert list(request_pairs(start_overlay(driver.settle(0)), pairs)) == pairs

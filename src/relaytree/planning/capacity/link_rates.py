@@ -28,7 +28,7 @@ from relaytree.planning.tables.state import (
     to_int,
 )
 
-CLASS_COUNT = 9
+CLASS_COUNT = 10
 (
     # What the promises require first.
     SERVED,  # The floors that routing has provided for.
@@ -38,13 +38,14 @@ CLASS_COUNT = 9
     # What they require in rarer cases. Each of these can fill a resource.
     DEPUTY,  # The spare of deputies and bypasses, and higher floors.
     REPLAY,  # The rest of a replay.
-    HEAL,  # The return of lost edges.
+    HEAL,  # The return of disconnected edges.
+    RESUME,  # Their viewers' replays, and the listed edges of steered viewers.
     # Optional headroom.
     RETAINED,  # The rate that a link keeps until the next renewal.
     SCENE,  # The rate for a busy scene.
 ) = range(CLASS_COUNT)
 # The share of a resource up to which each class gets rate. The rest lets most raises precede a release.
-_MAX_UTILIZATIONS = (0.99, 1.0, 1.0, 0.99, 0.99, 1.0, 0.95, 0.99, 0.95)
+_MAX_UTILIZATIONS = (0.99, 1.0, 1.0, 0.99, 0.99, 1.0, 0.99, 0.95, 0.99, 0.95)
 # Reservations rise in steps, each for the admitted channels and this many classes. One step adds the shorter queues.
 _RAISED_CLASS_COUNTS, _SHORTER_QUEUE_STEP = (0, DEPUTY, SCENE, SCENE, CLASS_COUNT), 3
 MIN_FULL_UTILIZATION = min(_MAX_UTILIZATIONS)
@@ -178,7 +179,9 @@ def _write_request(inputs: RateInputs, row: int, request: Indexes) -> None:
     # A replay has low priority on its link, so it can use the link's other headroom too.
     resume_kbps = (link.rate_kbps + inputs.resume_kbps[row] - limit_kbps) * (inputs.resume_kbps[row] > 0)
     heal_kbps = min(max(np.ceil(to_float(headroom.heal_kbps)), resume_kbps), max_heal_kbps)
-    limit_kbps = _add_request(request, HEAL, limit_kbps, heal_kbps, 0.0)
+    return_kbps = min(np.ceil(to_float(headroom.heal_kbps)), heal_kbps) * (inputs.resume_kbps[row] > 0)
+    limit_kbps = _add_request(request, HEAL, limit_kbps, return_kbps, 0.0)
+    limit_kbps = _add_request(request, RESUME, limit_kbps, heal_kbps - return_kbps, 0.0)
 
     scene_kbps = _compute_scene_limit_kbps(link)
     is_kept = is_usable and not inputs.is_renewing
@@ -366,7 +369,8 @@ def _split_classes(inputs: RateInputs, row: int, request: Indexes) -> _LinkRates
     lease_kbps = np.floor(standing_kbps - overlap_kbps - floor_kbps * (routed_kbps == 0))
     ledger.lease_kbps = max(lease_kbps, ledger.lease_kbps * (is_usable and not inputs.is_renewing))
     unused_kbps = max(min(request[_LEVELS + RETAINED], _sum_limit_kbps(request, RETAINED + 1)) - standing_kbps, 0.0)
-    heal_kbps = min(to_float(request[HEAL]), np.ceil(to_float(headroom.heal_kbps)), request[_RESERVED] - standing_kbps)
+    heal_kbps = to_float(request[HEAL]) + request[RESUME]
+    heal_kbps = min(heal_kbps, np.ceil(to_float(headroom.heal_kbps)), request[_RESERVED] - standing_kbps)
     return _LinkRates(floor_kbps, to_float(request[FAILURE]), join_kbps, deputy_kbps, heal_kbps, unused_kbps)
 
 
