@@ -66,3 +66,19 @@ The bill of `simulate curlew-300` rose from 414.90 to 425.68. That of the first 
 
 **Tests.** `test_joins_of_a_growing_audience_need_no_planner` and `test_joins_of_watched_channels_at_further_edges_need_no_planner`.
 `test_joins_of_a_growth_that_has_just_begun_need_no_planner` is expected to fail.
+
+## Fourth attempt
+
+**Fix.** A follower samples the demand with each epoch, and `apply` passes the samples to the new planner. With one new channel a second, the join headroom after an election
+fell from 34 to 26 Mbit/s, and after an `apply` below 2. It now stays above 30. No leader's forecast changes otherwise. A follower that builds its tables again still starts without samples.
+
+**Not kept.** The slowest of the three latest intervals of 2 s also counted as growth, if it exceeded two deviations. That served the test of a growth of 7 s, but only moves the limit from 12 s to about 6 s.
+`benchmarks.forecasts --method last-value`, seed 2, gave a higher bill / bound without more joins in the outage:
+
+| workload | without | with |
+| --- | --- | --- |
+| curlew-300 | 1.837, 100% | 1.845, 100% |
+| ramp-300 | 2.285, 99.3% | 2.316, 99.1% |
+| zapping-300 | 2.538, 99.9% | 2.538, 99.9% |
+
+**Test.** `tests/planning/test_follower.py::test_new_planner_keeps_the_join_headroom_of_a_growing_audience`.

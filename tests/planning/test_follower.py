@@ -2,6 +2,7 @@
 
 import numpy as np
 import pytest
+from msgspec.structs import replace
 
 from relaytree.model.plan_delta import compute_delta
 from relaytree.model.sizing import Descriptor
@@ -79,3 +80,24 @@ def test_loss_requires_a_new_engine() -> None:
     follower = create_follower(leader)
     leader.engine.set_lost(frozenset([2]), frozenset())
     assert not follow_epochs(follower, leader, 1)
+
+
+@pytest.mark.parametrize("change", ["election", "apply"])
+def test_new_planner_keeps_the_join_headroom_of_a_growing_audience(change: str) -> None:
+    """The audience gains one channel a second. With their margin, 20 s of joins require over 30 Mbit/s."""
+    topology = create_topology([1], [create_trunk(0, 1)], [create_channel(index) for index in range(100)])
+    leader = EngineDriver(topology)
+    leader.settle()
+    follower = create_follower(leader)
+    for channel in range(21):
+        for driver in (leader, follower):
+            driver.set_viewers([(channel, 1)], 1)
+        plans = [leader.plan, *(result.plan for result in leader.run_for(1))]
+        assert follower.engine.follow_plan(leader.plan, list(map(compute_delta, plans, plans[1:])), leader.now_s)
+    follower.now_s, driver = leader.now_s, follower if change == "election" else leader
+    if change == "apply":
+        leader.engine.set_topology(replace(topology, channels=(*topology.channels, create_channel(100))))
+    for channel in range(21, 31):
+        driver.set_viewers([(channel, 1)], 1)
+        driver.run_for(1)
+        assert driver.plan.links["join_limit_kbps"].sum() >= 1000 * (len(driver.pairs) + 30)

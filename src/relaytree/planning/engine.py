@@ -345,12 +345,13 @@ class PlanningEngine:
         self._migration, self._may_migrate = None, True
         pairs = np.nonzero(self._planner.network.state.viewer_counts)
         viewer_counts = self._planner.demand.count_viewers(pairs[0], pairs[1])
-        old_precedence = self._planner.precedence
+        old_precedence, old_growth = self._planner.precedence, self._planner.demand.growth
         self._failover.keep_active_origins(self._planner.network.topology, topology)
         steered_shares = self._planner.demand.viewer_edges.steered_shares
         self._planner = self._create_planner(topology)
         self._planner.demand.viewer_edges.set_steered_share(np.arange(len(steered_shares)), steered_shares)
         self._planner.demand.set_viewer_counts(pairs[0], pairs[1], viewer_counts)
+        self._planner.demand.growth.copy_samples(old_growth, len(topology.sites))
         self._planner.precedence.copy_state(old_precedence, (pairs[0], pairs[1]))
         self._invalidate_availability()
         self._schedule.cancel_job()
@@ -403,6 +404,7 @@ class PlanningEngine:
             self._restore_waiting_pairs()
             self._update_availability(now_s)
             self._follower = PlanFollower(self._planner, self.plan)
+        self._planner.demand.record_growth(now_s)
         self.plan, self._new_blocked_pairs = plan, []
         return self._failover.assignments == plan.origin_assignments and self._follower.follow_plan(plan, deltas)
 

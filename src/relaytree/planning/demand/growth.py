@@ -29,6 +29,11 @@ class Growth:
         self._reserved_rate = 0.0  # In pairs per second: the peak since the last release, if that justifies one.
         self._large_growth_end_s = -math.inf  # Until then, the windows may still contain such a growth.
 
+    def copy_samples(self, old: "Growth", site_count: int) -> None:
+        """Continue from the planner of the previous topology, which may have fewer sites."""
+        self._times_s = old._times_s.copy()
+        self._samples = [np.pad(each, ((0, 0), (0, site_count - each.shape[1]))) for each in old._samples]
+
     def get_deadline_s(self) -> float | None:
         """Return when `pop_release` is due if the demand stays constant: then most windows have no growth."""
         return self._times_s[-1] + (_WINDOW_COUNT // 2 + 1) * _WINDOW_DURATION_S if self._reserved_rate else None
