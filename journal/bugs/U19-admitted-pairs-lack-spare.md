@@ -18,5 +18,7 @@ Found by the developers' simulations. **Still open.**
 | start a full plan as soon as such growth slows down | 274,715 | 18 s | 83 | 1.893 |
 
 On a full trunk, only refusing feasible requests would keep the spare. That was not tried.
+In the test, the trunk holds three copies. The channel with viewers at four edges needs two, because a reservation belongs to one link and its gateway can fail. The two new channels need one each.
+So no plan both serves the requests and keeps the spare.
 
 **Test.** `tests/planning/test_admission_order.py::test_request_leaves_the_failure_spare_of_admitted_pairs`, which is expected to fail.

@@ -59,7 +59,9 @@ async def serve_node(options: ProcessOptions, event_log: EventLog) -> None:
     node.schedule_processing()
     peers = PeerService(process_config.link_secret, options.source_host)
     node.serve_management_connection = peers.serve_connection
-    async with node.serve_links(), serve_api(node, config, options, peers) as api, asyncio.TaskGroup() as tasks:
+    links = contextlib.AsyncExitStack()
+    await links.enter_async_context(node.serve_links())
+    async with links, serve_api(node, config, options, peers) as api, asyncio.TaskGroup() as tasks:
         control = run_control_connection(
             node,
             config,
@@ -90,6 +92,8 @@ async def serve_node(options: ProcessOptions, event_log: EventLog) -> None:
             await _drain_node(node, node.count_supplied_children, signal_received)
         for task in control_tasks:
             task.cancel()
+        if process_config.role == "edge":  # As after a crash, its parents and the planner then expect resumes.
+            await links.aclose()
 
 
 async def _drain_node(

@@ -910,6 +910,7 @@ class PlanningEngine:
             self._is_headroom_stale = True
             self.request_epoch()
         planner.events.lower_join_limits(links)
+        planner.precedence.lower_join_limits(links, old_plan.refusals)
         self._failover.update_readiness(self._get_origin_inputs())
         self._has_unreleased_links = bool((links["reserved_kbps"] > links["limit_kbps"]).any())
         base = old_plan if epoch > self._topology_epoch else create_empty_plan(topology)

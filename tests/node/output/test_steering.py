@@ -16,7 +16,9 @@ from relaytree.node.output.invitations import Invitations
 from relaytree.node.output.responses import RecordResponse, StreamCounters
 from relaytree.node.output.steering import MAX_REDIRECT_COUNT, Router, SteeredRequest
 from relaytree.node.workers.messages import StreamFormat, WriteToStream
+from tests.support.edges import read_frames, serve_live_edge
 from tests.support.fake_data_plane import CHANNEL
+from tests.support.waiting import wait_until
 
 EDGES, HOME, STANDBY = range(1, 21), 2, 3
 NODES = (
@@ -144,6 +146,17 @@ async def test_viewer_is_invited_only_after_its_stream_has_started() -> None:
     sink.start_body(StreamFormat(True, 0, 0, 1 / 30, 4000), lambda: None)
     await invitations.invite_viewers(time.monotonic())
     assert commands[-1] == WriteToStream(7, encode_record(RecordKind.MOVE))
+
+
+async def test_channel_keeps_its_capacity_for_an_invited_viewer_that_disconnects() -> None:
+    async with serve_live_edge() as edge:
+        await read_frames(await edge.subscribe(), 1)
+        service, data_plane = edge.node.api._subscriptions, edge.node.data_plane
+        ((_, viewer),) = service.subscriptions.values()
+        service._invitations._invited_sinks.add(viewer.sink)
+        viewer.sink._transport.handle_closed()
+        assert (service.subscriptions, data_plane.viewer_count) == ({}, 1)
+        await wait_until(lambda: data_plane.listener is None)
 
 
 async def test_time_to_an_answer_includes_earlier_edges_and_the_redirects() -> None:

@@ -82,6 +82,16 @@ async def test_failed_worker_ends_only_its_viewers_and_is_replaced(one_viewer_pe
         assert (len(edge.node.pool.processes), edge.node.pool.failure_count) == (2, 1)
 
 
+async def test_channel_keeps_its_capacity_for_the_viewers_of_a_failed_worker(monkeypatch) -> None:
+    monkeypatch.setattr(pool, "MAX_LOCAL_LOAD", 0)
+    async with serve_live_edge(max_worker_count=1) as edge:
+        data_plane, worker_pool = edge.node.data_plane, edge.node.pool
+        await read_frames(await edge.subscribe(), 1)
+        worker_pool._remove_process(worker_pool.processes[0], "exit")
+        assert data_plane.viewer_count == 1
+        await wait_until(lambda: data_plane.listener is None)
+
+
 async def test_worker_that_hangs_during_its_start_is_replaced(one_viewer_per_worker) -> None:
     async with serve_live_edge(max_worker_count=2) as edge:
         await edge.subscribe()

@@ -630,7 +630,10 @@ class ForwardingCore:
             channel.buffer.take_new_holes()
             self._downstreams.notify_children(channel, PathState.HEALTHY, is_forced=False)
         elif channel.viewers.watcher is None and not children.downstreams:
-            self._release_channel(channel)
+            if now_s < children.hold_end_s and channel.is_healthy and route.candidate is None:
+                node.channel_deadlines_s[channel] = children.hold_end_s
+            else:
+                self._release_channel(channel)
             return
         elif (refusal := revocation.update_revocation(node, channel, now_s)) is not None:
             self._upstreams.record_refusal(channel, refusal)

@@ -482,6 +482,10 @@ class ChildState:
     notified_delay_ms: float | None = 0.0
     notified_excess_delay_ms: float = 0.0
     is_notice_due: bool = False  # The children do not know of the newest frame, because it was not sent live.
+    hold_end_s: float = -math.inf  # Until then, the node stays subscribed without a viewer or a child.
+
+    def hold_subscription(self, end_s: float) -> None:
+        self.hold_end_s = end_s
 
     def add_request(self, downstream: Downstream) -> None:
         self.downstreams[downstream.link.target] = self.waiting_downstreams[downstream.link.target] = downstream

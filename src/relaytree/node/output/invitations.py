@@ -8,7 +8,7 @@ from weakref import WeakSet
 from relaytree.model.records import RecordKind, encode_record
 from relaytree.model.token_bucket import TokenBucket
 from relaytree.node.core.streams.feed import ChannelFeed
-from relaytree.node.core.streams.viewer import Viewer
+from relaytree.node.core.streams.viewer import Sink, Viewer
 from relaytree.node.output.responses import RecordResponse
 from relaytree.node.output.steering import Router
 from relaytree.runtime.tasks import start_task
@@ -51,6 +51,9 @@ class Invitations:
                 for sink in sinks:
                     if not sink.is_closed:
                         sink.write_data(_MOVE_RECORD)
+
+    def has_invited(self, sink: Sink) -> bool:
+        return sink in self._invited_sinks
 
     async def _run_checks(self) -> None:
         while self._subscriptions:

@@ -346,7 +346,10 @@ class SubscriptionService:
         return not any(plan.index in plan.list_ingress_nodes(channel, tree) for tree in (PRIMARY_TREE, BACKUP_TREE))
 
     def _release_viewer(self, subscription_id: str, allocation: Allocation) -> None:
-        self._feeds[allocation.channel].remove_viewer(allocation.viewer)
+        feed = self._feeds[allocation.channel]
+        if self._pool.is_dropping_connections or self._invitations.has_invited(allocation.viewer.sink):
+            feed.start_retry_grace()
+        feed.remove_viewer(allocation.viewer)
         self.capacity.release(allocation)
         if self.subscriptions.pop(subscription_id, None) is not None:
             self._steered_count -= allocation.viewer.is_steered

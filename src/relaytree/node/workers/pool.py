@@ -77,6 +77,7 @@ class WorkerPool:
         self.router = FrameRouter(self.local_worker.queue)
         self.processes: list[WorkerProcess] = []
         self.failure_count = self.sent_bytes = 0
+        self.is_dropping_connections = False  # While it closes those of a worker that has ended. Their viewers return.
         self.delay_frame_counts, self.delay_sum_s = [0] * DELAY_BUCKET_COUNT, 0.0
         self.congested_share = 0.0  # Of the streams, smoothed.
         self.max_keyframe_bytes = 0.0  # Of the declared channels. A new connection may request any of them.
@@ -547,6 +548,8 @@ class WorkerPool:
     def _drop_connections(self, worker: WorkerHandle) -> None:
         for client_socket in self._unsent_sockets.pop(worker, {}).values() if isinstance(worker, WorkerProcess) else ():
             client_socket.close()
+        self.is_dropping_connections = True
         for transport in list(worker.transports.values()):
             self._remove_transport(transport)
             transport.handle_closed()
+        self.is_dropping_connections = False

@@ -77,6 +77,7 @@ class Precedence:
         self._taken_kbps = np.zeros(len(self._spare_kbps))  # Of that, by the pairs that the next epoch admits.
         self._former_trees: dict[int, Tree] = {}  # By channel: its site tree before the fault.
         self._has_lost_edge = np.zeros(demand.site_viewers.shape, np.bool_)  # By [channel, site], with a stream.
+        self._has_refused_pair = False  # For capacity, at or after that loss. A lost edge's refusals leave the plan.
 
     def copy_state(self, old: "Precedence", watched_pairs: Pairs) -> None:
         """Continue from the planner of the previous topology."""
@@ -85,7 +86,7 @@ class Precedence:
         state.flags[old._find_waiting_pairs()] |= WAITING
         (channel_count, site_count), node_count = old._has_lost_edge.shape, len(old_state.nodes)
         self._hold_end_s, self._has_lost_edge[:channel_count, :site_count] = old._hold_end_s, old._has_lost_edge
-        self._edge_loss_end_s = old._edge_loss_end_s
+        self._edge_loss_end_s, self._has_refused_pair = old._edge_loss_end_s, old._has_refused_pair
         self._interrupted_pairs, self._timeouts_s = old._interrupted_pairs, old._timeouts_s
         hops = len(state.nodes) + state.hop_indexes[:site_count, :site_count]
         self._spare_kbps[hops] = old._spare_kbps[node_count + old_state.hop_indexes]
@@ -183,7 +184,7 @@ class Precedence:
 
     def get_deadline_s(self) -> float | None:
         """Return when `expire_interruptions` may next free capacity for a waiting pair."""
-        if not self._network.state.channels["unserved_count"].any():
+        if not (self._has_refused_pair or self._network.state.channels["unserved_count"].any()):
             return None
         times_s = np.append(self._timeouts_s, [self._hold_end_s, self._edge_loss_end_s])
         return float(times_s.min(initial=math.inf, where=np.isfinite(times_s)))
@@ -197,7 +198,7 @@ class Precedence:
         if has_ended := -math.inf < self._hold_end_s <= self._editor.now_s:
             self._hold_end_s, self._former_trees = -math.inf, {}
         if has_loss_ended := -math.inf < self._edge_loss_end_s <= self._editor.now_s:
-            self._edge_loss_end_s, self._has_lost_edge[:] = -math.inf, False
+            self._edge_loss_end_s, self._has_lost_edge[:], self._has_refused_pair = -math.inf, False, False
         return has_ended or has_loss_ended or bool(is_expired.any() and self._hold_end_s > -math.inf)
 
     def start_hold(self, lost_edges: NDArray[np.intp]) -> None:
@@ -237,6 +238,23 @@ class Precedence:
         """For stages that move admitted pairs to make room, which `enforce_order` cannot undo."""
         is_repairing = self._hold_end_s > -math.inf and len(self._find_repairable_pairs(self._all_channels)[0])
         return nullcontext() if is_repairing else self.hold_capacity()
+
+    def lower_join_limits(self, links: Table, old_refusals: Table) -> None:
+        """After the loss of an edge, let only the planned channels join on the held resources.
+
+        Its refused viewers retry at other edges, where no refusal binds them, and a node cannot tell them from resumes.
+        """
+        if self._edge_loss_end_s == -math.inf:
+            return
+        self._has_refused_pair |= bool(np.isin(old_refusals["resource"], [Resource.TRUNK, Resource.EGRESS]).any())
+        if not self._has_refused_pair:
+            return
+        state, is_held = self._network.state, np.isfinite(self._spare_kbps)
+        records = state.links[state.link_indexes[links["source"], links["target"]]]
+        is_selected = is_held[records["source"]] | is_held[len(state.nodes) + records["hop"]]
+        rows = np.flatnonzero(is_selected & (state.nodes["rank"][records["target"]] < UNUSABLE))  # A heal may follow.
+        planned_kbps = np.ceil(records["rate_kbps"][rows].clip(0))
+        links["join_limit_kbps"][rows] = np.minimum(links["join_limit_kbps"][rows], planned_kbps)
 
     def check_kept_refusals(self, refusals: Table, old_refusals: Table) -> NDArray[np.bool_]:
         """Return whether each of `old_refusals` stays in place of the same pair's row of `refusals`.

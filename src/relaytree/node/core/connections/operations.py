@@ -4,9 +4,10 @@ from collections.abc import Set
 
 from relaytree.node.core.connections.incoming import IncomingLinkManager
 from relaytree.node.core.connections.outgoing import OutgoingLinkManager
-from relaytree.node.core.state import IncomingLink, NodeState, OutgoingLink
+from relaytree.node.core.state import IncomingLink, NodeState, OutgoingLink, Phase
 from relaytree.node.core.subscriptions.downstream import DownstreamManager
 from relaytree.node.core.subscriptions.upstream import UpstreamManager
+from relaytree.node.timing import RETRY_GRACE_S
 
 
 class LinkManager:
@@ -36,7 +37,15 @@ class LinkManager:
         if isinstance(link, IncomingLink):
             self.incoming.close_link(link)
         else:
+            self._hold_channels(link)
             self.outgoing.close_link(link)
+
+    def _hold_channels(self, link: OutgoingLink) -> None:
+        """An edge of this site has exited. Its viewers resume, and no other channel may take their capacity first."""
+        if link.target in self._node.plan.site_edges:
+            for downstream in link.downstreams.values():
+                if downstream.phase is Phase.GRANTED:
+                    downstream.channel.children.hold_subscription(self._node.clock() + RETRY_GRACE_S)
 
     def flush_links(self, now_s: float, read_time_s: float) -> float:
         """Write what is queued. Return the delay until the next flush, which is infinite if nothing is left."""

@@ -136,6 +136,10 @@ class ChannelFeed:
                     self._cohorts.remove(cohort)
             self._add_demand(-viewer.viewer_count)
 
+    def start_retry_grace(self) -> None:
+        """Keep watching the channel, and so keep its capacity, for the viewers that are about to request it again."""
+        self._grace_end_s = self._clock.get_time_s() + self._data_plane.get_retry_grace_s()
+
     def discard_viewers(self, refusal: Refusal) -> None:
         """End or refuse every viewer, and stop watching the channel without a grace period."""
         for viewer in [*self._streaming, *self._waiting]:
@@ -547,7 +551,7 @@ class ChannelFeed:
     def _close_viewer(self, viewer: Viewer, refusal: Refusal) -> None:
         viewer.sink.close(refusal)
         if refusal.reason in ("capacity", "delay", "unreachable"):
-            self._grace_end_s = self._clock.get_time_s() + self._data_plane.get_retry_grace_s()
+            self.start_retry_grace()
         self.remove_viewer(viewer)
 
 
