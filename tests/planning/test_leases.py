@@ -280,6 +280,37 @@ def test_lease_of_a_release_that_saved_only_the_table_keeps_its_rate_and_term(co
     assert get_lease(successor.plan).term_end_time_s == lease.term_end_time_s
 
 
+def test_term_without_saved_state_keeps_a_rate_that_the_commitment_covers():
+    tariff = {"lease_sizes_mbps": (10, 100), "min_term_s": 1000}
+    driver = EngineDriver(create_leased_topology(**tariff), FEW_PAIRS, SETTINGS)
+    driver.settle()
+    apply_tariff(driver, committed_mbps=10, **tariff)
+    planner_state = encode_state(replace(decode_state(driver.plan.planner_state), leases=[]))
+    successor = EngineDriver(dataclasses.replace(driver.plan, planner_state=planner_state), (), SETTINGS)
+    successor.engine.set_topology(retain_bound_trunks(replace(driver.plan.topology, trunks=()), driver.plan, 0))
+    successor.settle(SETTLING_DURATION_S)
+    assert get_lease(successor.plan).leased_mbps == 10
+
+
+@pytest.mark.parametrize("has_new_leader", [False, True])
+@pytest.mark.parametrize("term_s", [0, 400])
+def test_rise_after_a_shortened_term_is_bound_only_for_the_new_term(term_s, has_new_leader):
+    driver = EngineDriver(create_leased_topology(lease_sizes_mbps=(10, 100), min_term_s=2000), FEW_PAIRS, SETTINGS)
+    driver.settle()
+    end_time_s = apply_tariff(driver, lease_sizes_mbps=(10, 100), min_term_s=term_s).term_end_time_s
+    driver.set_viewers(MANY_PAIRS, 1)
+    driver.settle()
+    driver.set_viewers(MANY_PAIRS, 0)
+    if has_new_leader:
+        saved_plan = apply_delta(None, decode_delta(encode_delta(compute_snapshot(driver.plan))))
+        now_s, driver = driver.now_s, EngineDriver(saved_plan, (), SETTINGS)
+        driver.engine.set_unix_time_offset(now_s)
+    driver.settle(max(term_s - 10, 10))
+    assert get_lease(driver.plan).leased_mbps == 100
+    driver.settle(3 * SETTLING_DURATION_S)
+    assert (get_lease(driver.plan).leased_mbps, get_lease(driver.plan).term_end_time_s) == (10, end_time_s)
+
+
 def report_guess(driver, guess, minimum):
     """Report like an origin, which repeats a descriptor until the plan has it."""
     descriptors = {0: guess} if guess != driver.plan.get_descriptor(0) else {}

@@ -37,5 +37,12 @@ def shift_lease_times(plan: Plan, step_s: float) -> Plan:
         return plan
     leases, state = plan.leases.copy(), decode_state(plan.planner_state)
     leases["term_end_time_s"] += step_s * (leases["term_end_time_s"] != 0)
-    state.leases = [replace(row, hold_start_time_s=row.hold_start_time_s + step_s) for row in state.leases]
+    state.leases = [
+        replace(
+            row,
+            hold_start_time_s=row.hold_start_time_s + step_s,
+            rise_end_time_s=row.rise_end_time_s and row.rise_end_time_s + step_s,
+        )
+        for row in state.leases
+    ]
     return dataclasses.replace(plan, leases=leases, planner_state=encode_state(state))

@@ -39,6 +39,8 @@ class Leases:
         self._leased_kbps, self._ordered_kbps, self._term_end_times_s, self._terms_s = np.zeros((4, trunk_count))
         # Since when a lower order has sufficed, and the highest such order. The time is infinite while none does.
         self._hold_start_times_s, self._lower_kbps = np.full(trunk_count, np.inf), np.zeros(trunk_count)
+        # The order with which the term began, and the end of a later rise's term if `apply` has made that shorter.
+        self._bound_kbps, self._rise_end_times_s = np.zeros((2, trunk_count))
 
     def restore_plan(self, plan: Plan) -> None:
         """Adopt the leases of `plan`. Its topology may have other trunks and tariffs."""
@@ -53,18 +55,25 @@ class Leases:
                 continue
             if (row := saved_leases.get((source, target))) is None:  # A mere commitment, or from an earlier release.
                 trunk = old_trunks.get((source, target), self._network.topology.trunks[index])
-                is_ordered = leased_kbps > round(1000 * trunk.committed_mbps, 6)
+                is_ordered = end_time_s > 0 or leased_kbps > round(1000 * trunk.committed_mbps, 6)
                 row = SavedLease(source, target, leased_kbps * is_ordered, trunk.min_term_s, np.inf, 0.0)
             self._leased_kbps[index], self._term_end_times_s[index] = leased_kbps, end_time_s
             self._ordered_kbps[index], self._terms_s[index] = row.ordered_kbps, row.term_s
             self._hold_start_times_s[index], self._lower_kbps[index] = row.hold_start_time_s, row.lower_kbps
             self.rises.has_fault_excess[index] = row.has_fault_excess
+            self._bound_kbps[index] = min(row.bound_kbps, row.ordered_kbps)
+            self._rise_end_times_s[index] = row.rise_end_time_s
         self._leased_kbps = np.maximum(self._leased_kbps, self._update_targets())
 
     def get_prepaid_kbps(self) -> Floats:
         """Return the rates that stay billed, whatever the routes are: commitments, and leases with a long term."""
-        is_bound = self._term_end_times_s > self._unix_time_s + _MIN_PREPAID_TERM_S
-        return np.maximum(self._tariffs.committed_kbps, self._ordered_kbps * is_bound)
+        bound_kbps = self._compute_bound_kbps(self._unix_time_s + _MIN_PREPAID_TERM_S)
+        return np.maximum(self._tariffs.committed_kbps, bound_kbps)
+
+    def _compute_bound_kbps(self, time_s: float) -> Floats:
+        """Return the part of each order that a term binds at `time_s`."""
+        earlier_kbps = np.minimum(self._ordered_kbps, self._bound_kbps) * (time_s < self._term_end_times_s)
+        return np.where(time_s < self._rise_end_times_s, self._ordered_kbps, earlier_kbps)
 
     def set_time(self, unix_time_s: float) -> None:
         self._unix_time_s = unix_time_s
@@ -76,15 +85,16 @@ class Leases:
     def limit_reservations(self, required_kbps: Floats) -> Floats:
         """Return the most that each trunk may reserve, given the rates that its lease must cover."""
         tariffs, ordered_kbps, time_s = self._tariffs, self._ordered_kbps, self._unix_time_s
-        required_kbps, has_term_ended = required_kbps * tariffs.has_history, time_s >= self._term_end_times_s
+        required_kbps, bound_kbps = required_kbps * tariffs.has_history, self._compute_bound_kbps(time_s)
         # After its term, an order ends at once if an `apply` has removed its size or tariff, or has committed to it.
-        ordered_kbps[has_term_ended & (self._round_up_order(ordered_kbps) * tariffs.has_history != ordered_kbps)] = 0
+        is_obsolete = self._round_up_order(ordered_kbps) * tariffs.has_history != ordered_kbps
+        ordered_kbps[is_obsolete] = bound_kbps[is_obsolete]
         lower_kbps = self._round_up_order(required_kbps / (1 - _FALL_MARGIN))
         is_held = lower_kbps < ordered_kbps
         self._hold_start_times_s = np.where(is_held, self._hold_start_times_s.clip(max=time_s), np.inf)
         self._lower_kbps = np.maximum(self._lower_kbps, lower_kbps) * is_held
-        is_falling = has_term_ended & (time_s >= self._hold_start_times_s + HOLD_DURATION_S)
-        ordered_kbps[is_falling] = self._lower_kbps[is_falling]
+        is_falling = (bound_kbps < ordered_kbps) & (time_s >= self._hold_start_times_s + HOLD_DURATION_S)
+        ordered_kbps[is_falling] = np.maximum(self._lower_kbps, bound_kbps)[is_falling]
         self._hold_start_times_s[is_falling], self._lower_kbps[is_falling] = np.inf, 0.0
         is_short = required_kbps > self._update_targets()
         ordered_kbps[is_short] = tariffs.round_up(required_kbps)[is_short]
@@ -99,8 +109,13 @@ class Leases:
         self._ordered_kbps[has_risen] = self._leased_kbps[has_risen]
         is_term_applied = (tariffs.terms_s > self._terms_s) & (self._ordered_kbps > tariffs.committed_kbps)
         is_new_term = (has_risen & (tariffs.terms_s > 0)) | is_term_applied
-        end_times_s = np.maximum(self._term_end_times_s, self._unix_time_s + tariffs.terms_s)
-        self._term_end_times_s[is_new_term], self._terms_s = end_times_s[is_new_term], tariffs.terms_s
+        end_times_s = self._unix_time_s + tariffs.terms_s
+        is_outlasted = end_times_s < self._term_end_times_s
+        rows = np.flatnonzero(is_new_term & is_outlasted)
+        self._rise_end_times_s[rows] = np.maximum(self._rise_end_times_s, end_times_s)[rows]
+        rows = np.flatnonzero(is_new_term & ~is_outlasted)
+        self._term_end_times_s[rows], self._bound_kbps[rows] = end_times_s[rows], self._ordered_kbps[rows]
+        self._terms_s = tariffs.terms_s
         self._update_targets()
 
     def create_table(self) -> Table:
@@ -125,6 +140,8 @@ class Leases:
             self._hold_start_times_s,
             self._lower_kbps,
             self.rises.has_fault_excess,
+            self._bound_kbps,
+            self._rise_end_times_s,
         )
         values = (column[rows].tolist() for column in (trunks["source_site"], trunks["target_site"], *columns))
         return list(map(SavedLease, *values))

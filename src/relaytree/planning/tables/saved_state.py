@@ -1,5 +1,6 @@
 """The encoding of `Plan.planner_state`: what a new leader cannot derive from the routes and the nodes' reports."""
 
+import math
 import zlib
 
 import msgspec
@@ -31,6 +32,8 @@ class SavedLease(msgspec.Struct, array_like=True):
     hold_start_time_s: float  # The Unix time since which `lower_kbps` has sufficed, or infinity.
     lower_kbps: float
     has_fault_excess: bool = False  # See `LeaseRises`.
+    bound_kbps: float = math.inf  # The most that the term binds. The rest of the order is bound until the next field.
+    rise_end_time_s: float = 0.0
 
 
 class SavedState(msgspec.Struct, array_like=True):
