@@ -648,7 +648,10 @@ class OriginFailover:
         for origin in sorted(sources & self._reports.keys()):
             records, site = network.state.channels, network.state.nodes["site"][origin]
             own_channels = np.flatnonzero((records["origin"] == origin) & (records["branch_count"] > 0))
-            if origin in slowness.nodes or origin in self._shed_sources.get(origin, ()):
+            if is_stalling := origin in self._shed_sources.get(origin, ()):  # That is not common to both origins.
+                for index in own_channels.tolist():
+                    self._return_times_s.pop(index, None)
+            if is_stalling or origin in slowness.nodes:
                 indexes += own_channels.tolist()
                 continue
             # A trunk gets the blame for its only sender, so even a successor behind the same trunk is tried, once.
