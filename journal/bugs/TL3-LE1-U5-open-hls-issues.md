@@ -37,6 +37,8 @@ A second attempt varied the entry of the short segment. As a gap, it failed with
 
 The true duration is best without a pause, but stops a playout with pauses that plays today. So it was not kept. A rule by the length of the pause would need runs with many start times.
 
+The cause of the failed starts is that of [YB2](YB2-YB8-chromium-fails-at-gaps-and-stalls.md): the player needs two consecutive segments with media, which such a playlist never has.
+
 **Test.** The expected failure in `tests/node/output/hls/test_segments.py`. It replaces one with a browser, which was not strict.
 
 ## U5: a successor's slow clock

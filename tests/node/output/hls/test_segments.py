@@ -2,11 +2,13 @@
 
 import itertools
 import random
+import re
 
 import pytest
 
 from relaytree.model.records import KEYFRAME_FLAG
 from relaytree.node.core.buffers.segment_history import SegmentHistory, take_section
+from relaytree.node.core.streams.ordering import Gap
 from relaytree.node.ingest.hls_numbering import Program
 from relaytree.node.interface import RECORD_OFFSET, HistoryOutline
 from relaytree.node.output.hls import window
@@ -269,9 +271,12 @@ def test_end_of_a_publication_lists_the_same_last_pictures_as_a_later_discontinu
             assert read_resource(ended, "media.m3u8") == read_resource(unaware, "media.m3u8")
             # A short last segment that has been listed with its media cannot become a gap.
             for position in NO_POSITION, RUNNING_POSITION:
-                expected = read_resource(unaware, "segments.m3u8", position).replace(b"#EXT-X-GAP\n", b"", 1)
+                last_gap = rb"#EXT-X-GAP\n(?=#EXTINF:.*\n%b)" % last_name.encode()
+                expected = re.sub(last_gap, b"", read_resource(unaware, "segments.m3u8", position))
                 actual = read_resource(ended, "segments.m3u8", position)
-                if is_same_publisher and position == NO_POSITION:  # That gap can move a new session's start.
+                start_segments = read_playlist(unaware, player_position=RUNNING_POSITION).segments[-3:-1]
+                # That gap can move a new session's start.
+                if position == NO_POSITION and any(segment.gap_tag for segment in start_segments):
                     assert actual.startswith(expected)
                 else:
                     assert actual == expected
@@ -350,6 +355,51 @@ def test_warm_edge_starts_sessions_throughout_a_change_of_origin(hole_s, is_cont
         for name in ("segments.m3u8", "media.m3u8") if packager.is_startable else ():
             playlist = read_playlist(packager, name)
             assert len(list_media_names(playlist)) >= 3 and (playlist.media_sequence > 10**9) == (index >= 150)
+
+
+@pytest.mark.parametrize(
+    ("lost_indexes", "has_other_rendition", "expected_wait_count"),
+    [(range(360, 361), False, 50), (range(360, 480), False, 100), (range(360, 361), True, 100)],
+)
+def test_chromium_starts_only_with_two_segments_that_are_no_gaps(
+    lost_indexes, has_other_rendition, expected_wait_count
+):
+    origin, packager, wait_count = Origin(), create_packager(), 0
+    for index, picture in enumerate(list_pictures(30)):
+        for channel in range(1 + has_other_rendition):
+            origin.publish(picture, index / 25, channel)
+        if index in lost_indexes:
+            packager.write_gap(Gap(index, index), "upstream_failure")
+            continue
+        packager.write_frame(origin.frames[0][-1])
+        if packager.can_start_strict_player(PlaylistFormat(is_local=True)):
+            assert not any(segment.gap_tag for segment in read_playlist(packager, "segments.m3u8").segments[-3:-1])
+        else:
+            wait_count += packager.can_start_strict_player(PlaylistFormat())
+    assert wait_count == expected_wait_count
+
+
+@pytest.mark.parametrize(("stall_s", "expected_lengths"), [(2.5, [14]), (9, [6, 8])])
+def test_backlog_that_chromium_may_skip_is_followed_by_a_discontinuity(stall_s, expected_lengths):
+    origin = Origin()
+    for index, picture in enumerate(list_pictures(30)):
+        origin.publish(picture, index / 25 if index < 268 else max(index / 25, 268 / 25 + stall_s))
+    numbers = check_recordings(record_edge(origin.frames[0], playlist_name="segments.m3u8"))
+    assert [len(list(group)) for _, group in itertools.groupby(numbers.values())] == expected_lengths
+    assert len(set(check_recordings(record_edge(origin.frames[0])).values())) == 1
+
+
+@pytest.mark.parametrize(("name", "expected_gaps"), [("segments.m3u8", [True, False]), ("media.m3u8", [False, False])])
+def test_discontinuity_inside_a_gop_is_a_gap_for_chromium_until_the_next_keyframe(name, expected_gaps):
+    origin, packager = Origin(), create_packager()
+    for index, picture in enumerate(list_pictures(14.1)):
+        if index == 268:
+            origin.numberings[0].end_segment()
+        origin.publish(picture, index / 25 + 12 * (index >= 268))
+        packager.write_frame(origin.frames[0][-1])
+    segments = parse_playlist(read_resource(packager, name, RUNNING_POSITION).decode()).segments
+    first, second = [segment for segment in segments if segment.uri][-2:]
+    assert first.discontinuity and [bool(first.gap_tag), bool(second.gap_tag)] == expected_gaps
 
 
 @pytest.mark.xfail(reason="LE1", strict=True, raises=AssertionError)
@@ -452,6 +502,14 @@ def test_first_playlist_of_a_cold_edge_has_only_segments_that_arrive():
     for playlist_format in playlist_formats:
         (name,) = list_media_names(read_playlist(packager, playlist_format.name))
         assert read_resource(packager, name)
+
+
+@pytest.mark.xfail(reason="HC1", strict=True, raises=HttpError)
+def test_segments_that_a_cold_edge_has_listed_survive_the_loss_of_their_history():
+    packager = start_with_newest_segment(Origin().publish_all(list_pictures(21)))
+    names = list_media_names(read_playlist(packager, "media.m3u8"))
+    packager.abandon_history()
+    assert all(read_resource(packager, name) for name in names)
 
 
 def test_playlist_without_parts_has_no_placeholder():

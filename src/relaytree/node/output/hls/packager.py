@@ -149,12 +149,19 @@ class Packager:
 
     @property
     def is_startable(self) -> bool:
-        """Whether every player can start with the present playlist."""
+        """Whether the present playlist has enough segments for every player."""
         if (window := self._window) is None:
             return False
         if window.count_live_segments() < MIN_SEGMENT_COUNT:
             return self._starts_with_former_window()
         return window.pending_index < 0 or window.count_arrived_segments() >= MIN_SEGMENT_COUNT
+
+    def can_start_strict_player(self, playlist_format: PlaylistFormat) -> bool:
+        """Return whether one can start that needs `MIN_SEGMENT_COUNT` segments. If it is local, it is Chromium's."""
+        if not self.is_startable or self._window is None:
+            return False
+        window = self._former_windows[-1] if self._starts_with_former_window() else self._window
+        return not playlist_format.is_local or playlists.has_gapless_start(window)
 
     def prepare_start(self, playlist_format: PlaylistFormat) -> bool:
         """Return whether a player can start that accepts fewer than `MIN_SEGMENT_COUNT` segments.

@@ -126,7 +126,10 @@ def _get_listed_duration_s(window: SegmentWindow, segment: Segment, playlist_for
 
 
 def _is_gap(window: SegmentWindow, segment: Segment, playlist_format: PlaylistFormat) -> bool:
-    return not segment.size_bytes or (playlist_format.is_local and _is_remainder(window, segment))
+    """Chromium's player resets its decoder at a discontinuity, and fails unless a keyframe follows."""
+    if not segment.size_bytes:
+        return True
+    return playlist_format.is_local and (segment.lacks_keyframe or _is_remainder(window, segment))
 
 
 def lists_later_media(window: SegmentWindow, segment_index: int, playlist_format: PlaylistFormat) -> bool:
@@ -147,26 +150,57 @@ def _list_complete_segments(window: SegmentWindow, playlist_format: PlaylistForm
     return segments
 
 
+def _list_gapless_starts(window: SegmentWindow, segments: list[Segment]) -> list[int]:
+    """Return the indexes in `segments` at which a local playlist can start Chromium's player, highest first.
+
+    It takes two segments with media from the last three before `play()`, and fails if none is left then.
+    """
+    playlist_format = PlaylistFormat(is_local=True)
+    min_index = 0 if window.is_closed else window.count_complete_segments() - window.count_live_segments()
+    return [
+        index
+        for index in range(len(segments) - MIN_SEGMENT_COUNT, min_index - 1, -1)
+        if not any(_is_gap(window, segment, playlist_format) for segment in segments[index : index + 2])
+    ]
+
+
+def _find_local_start(window: SegmentWindow, segments: list[Segment]) -> int:
+    """Return the index in `segments` of the third from the end of a new player's local playlist.
+
+    Renditions can have different gaps, and must start alike. So a program's start avoids no gap.
+    """
+    playlist_format, last_start = PlaylistFormat(is_local=True), len(segments) - MIN_SEGMENT_COUNT
+    starts = [] if window.has_other_renditions else _list_gapless_starts(window, segments)
+    if any(segment.is_dependent or segment.has_dependent_video for segment in window.list_segments()):
+        starts += range(last_start, -1, -1)
+    for index in starts:
+        media = (segment for segment in segments[index:] if not _is_gap(window, segment, playlist_format))
+        if (first_segment := next(media, segments[index])).is_independent and not first_segment.has_dependent_video:
+            return index
+    return last_start
+
+
+def has_gapless_start(window: SegmentWindow) -> bool:
+    """Return whether Chromium's player can start with the local playlist of `find_start_view`."""
+    segments = _list_complete_segments(window, PlaylistFormat(is_local=True))
+    return _find_local_start(window, segments) in _list_gapless_starts(window, segments)
+
+
 def find_start_view(window: SegmentWindow, playlist_format: PlaylistFormat) -> PlaylistView:
     """Return the view with which a player that has no media starts at a keyframe, although GOPs are split.
 
     ffmpeg and Chromium's player start with the third segment from the end, and ignore EXT-X-START. ffmpeg moves a
     rendition that starts one segment before another, so audio-only renditions start where their video does.
     """
-    if not (playlist_format.is_local or playlist_format.is_for_script):
+    if playlist_format.is_local:
+        segments = _list_complete_segments(window, playlist_format)
+        end = _find_local_start(window, segments) + MIN_SEGMENT_COUNT
+        return COMMON_VIEW if end == len(segments) else PlaylistView(last_index=segments[end - 1].index)
+    if not playlist_format.is_for_script:
         return COMMON_VIEW
     if not any(segment.is_dependent or segment.has_dependent_video for segment in window.list_segments()):
         return COMMON_VIEW
     segments = _list_complete_segments(window, playlist_format)
-    if playlist_format.is_local:
-        for index in range(len(segments) - MIN_SEGMENT_COUNT, -1, -1):
-            media = (segment for segment in segments[index:] if not _is_gap(window, segment, playlist_format))
-            if (first_segment := next(media, segments[index])).is_independent and not first_segment.has_dependent_video:
-                is_common = index == len(segments) - MIN_SEGMENT_COUNT
-                return (
-                    COMMON_VIEW if is_common else PlaylistView(last_index=segments[index + MIN_SEGMENT_COUNT - 1].index)
-                )
-        return COMMON_VIEW
     hold_back_us = MIN_SEGMENT_COUNT * 10**6 * window.target_duration_s
     if lists_parts(window, playlist_format):
         segments, hold_back_us = window.list_segments(), round(_SCRIPT_HOLD_BACK_PART_COUNT * window.part_target_us)

@@ -79,11 +79,10 @@ class HlsStream:
     async def wait_until_startable(self, playlist_format: PlaylistFormat, accepts_short_playlist: bool) -> None:
         """Return once the player can start, or raise `HttpError`."""
         packager = self.packager
+        can_start = packager.prepare_start if accepts_short_playlist else packager.can_start_strict_player
         try:
             async with asyncio.timeout(timeout_s := 2 * PLAYER_KEYFRAME_TIMEOUT_S):
-                while not (
-                    packager.prepare_start(playlist_format) if accepts_short_playlist else packager.is_startable
-                ):
+                while not can_start(playlist_format):
                     if packager.has_other_format():
                         raise HttpError(409, "not_mpegts", f"HLS requires MPEG-TS, and {self._name} has other records")
                     if (failure := self._find_failure() or self._find_absence(ADMISSION_TIMEOUT_S)) is not None:
@@ -91,7 +90,7 @@ class HlsStream:
                     self._changed.clear()
                     await self._changed.wait()
         except TimeoutError:
-            message = f"{self._name} has had too few keyframes with timestamps for a playlist in {timeout_s:g} s"
+            message = f"{self._name} has had too few keyframes or whole segments for a playlist in {timeout_s:g} s"
             raise HttpError(503, "no_keyframe", message) from None
 
     def fetch_resource(self, worker: WorkerHandle, key: ResourceKey, request: Request) -> None:

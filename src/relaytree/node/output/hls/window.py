@@ -33,6 +33,9 @@ _MAX_SKIPPED_SEGMENT_COUNT = LISTED_TARGET_COUNT
 MAX_RECONNECTION_TARGET_COUNT = 2
 _MIN_DURATION_US, _MAX_GOP_US = 1000, round(1e6 * MAX_KEYFRAME_INTERVAL_S)
 _MAX_HOLE_US = 2_000_000  # Chromium's player fails at a longer one.
+# That player skips all but the last `MIN_SEGMENT_COUNT` new segments of a reload. A segment usually lasts at least half
+# a target duration, so the backlog of a longer stall, in target durations, can make it skip one.
+_MAX_STALL_TARGET_COUNT = MIN_SEGMENT_COUNT / 2
 
 
 class Part(msgspec.Struct, frozen=True, gc=False):
@@ -50,7 +53,9 @@ class Segment:
     parts: list[Part] = field(default_factory=list)
     duration_us: int = 0
     size_bytes: int = 0
-    follows_loss: bool = False  # Its timestamps jump over a gap at this edge, without a discontinuity of the origin.
+    # Without a discontinuity of the origin, it follows a gap at this edge, or a backlog that a player may skip.
+    follows_loss: bool = False
+    lacks_keyframe: bool = False  # No segment since the latest discontinuity has begun with one.
     loss_count: int = 0  # Of the window's segments with `follows_loss`, up to this one.
     is_last: bool = False  # Of its publication, its timeline or its origin.
     is_interrupted: bool = False  # Its end became known only after an outage, or the same origin continued at once.
@@ -113,6 +118,7 @@ class SegmentWindow:
         self._has_open_part = False  # Otherwise that part is a gap.
         self._is_part_complete = False  # The open part gets no further frame.
         self._is_decodable = False  # No frame has been lost since a keyframe.
+        self._has_stalled = False  # The publisher has, since the latest segment with a keyframe.
         self._last_frame = frame  # Of the open part, which begins with the latest stamped frame.
         self._start_segment(frame, payload, stamp)
         self.segments[-1].audio = stamp.audio or NO_AUDIO_TRACK
@@ -210,6 +216,8 @@ class SegmentWindow:
         is_continuous = stamp.discontinuity_index == segment.discontinuity_index
         was_decodable, has_open_part = self._is_decodable, self._has_open_part
         duration_us = stamp.time_us - segment.time_us - segment.duration_us
+        stall_s = self.measure_silence_s(frame) - duration_us / 1e6
+        self._has_stalled |= stall_s > _MAX_STALL_TARGET_COUNT * self.target_duration_s
         if has_open_part and is_next and is_continuous and duration_us <= 1e6 * MAX_KEYFRAME_INTERVAL_S:
             self._close_part(duration_us)
         elif has_open_part:
@@ -329,7 +337,9 @@ class SegmentWindow:
         if self.segments:
             previous = self.segments[-1]
             segment.is_discontinuity = stamp.discontinuity_index != previous.discontinuity_index
-            segment.follows_loss = is_keyframe and not (is_decodable or segment.is_discontinuity)
+            is_seamless = is_decodable and not self._has_stalled
+            segment.follows_loss = is_keyframe and not (is_seamless or segment.is_discontinuity)
+            segment.lacks_keyframe = not is_keyframe and (segment.is_discontinuity or previous.lacks_keyframe)
             segment.loss_count, segment.keyframe_start = (
                 previous.loss_count + segment.follows_loss,
                 previous.keyframe_start,
@@ -339,7 +349,7 @@ class SegmentWindow:
         for earlier_segment in filter(None, map(self.get_segment, stamp.dependent_indexes)):
             earlier_segment.has_dependent_video = True
         if is_keyframe:
-            segment.keyframe_start = bytes(payload[:KEYFRAME_START_BYTES])
+            segment.keyframe_start, self._has_stalled = bytes(payload[:KEYFRAME_START_BYTES]), False
             self._start_part(frame, payload)
         elif is_decodable:
             self._writer.add_data(extract_tables(segment.keyframe_start))
