@@ -6,10 +6,7 @@ Found by an independent tester (a model).
 
 **Cause.** A blocking reload got 503, which hls.js retries at the same edge. The retry does not block, and got the last playlist for 15 s.
 
-**Fix.** Once the channel is `unreachable`, the edge probes up to four other edges of its site. If all are silent, a script's playlists get 409, at which hls.js changes its edge at once. The freeze is now 2.2 s.
-An error at every loss of the channel was rejected. In an outage of the whole site, the player would fail at both edges instead of waiting.
+**Attempt, reverted.** In 5545cdd7, an edge with an `unreachable` channel probed up to four other edges of its site. If all were silent, a script's playlists got 409, at which hls.js changes its edge at once. The freeze was 2.2 s.
+It stopped players that had survived before ([YD2](YD2-isolation-status-stops-hls-js.md)), so the bug is open.
 
-**Cost.** Up to four probes a second from an edge that has lost a channel with such a session, and up to 0.25 s for their answers.
-If the only other edge's machine is gone, an outage of over 1.7 s now stops hls.js. An edge that loses a channel but reaches its site still holds the player for 15 s.
-
-**Test.** `test_edge_sends_a_script_to_its_second_edge_only_if_it_is_cut_off_from_its_site` in `tests/virtual_time/test_hls.py`.
+**Test.** `test_isolated_edge_does_not_keep_a_script_from_its_second_edge` in `tests/virtual_time/test_hls.py`, expected to fail.

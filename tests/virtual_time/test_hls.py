@@ -305,28 +305,29 @@ def test_second_edge_offers_a_script_the_part_whose_transfer_has_failed(tmp_path
     assert not parts[lost_uri].gap
 
 
-async def reload_during_partition(session, clip_path, isolated_names):
+async def reload_during_partition(session, clip_path, isolated_groups):
     session.publish(clip_path)
     await asyncio.sleep(WARM_UP_S)
     async with aiohttp.ClientSession(headers={"Origin": "null"}) as http:
         script_url, _ = await open_session(http, sources.get_index_url(session.cluster, "edge-1", "news"))
-    other_url, _ = await session.open_session("edge-1")
-    await session.cluster.set_network_faults(NetworkFaults(isolated_groups=(frozenset(isolated_names),)))
+    await session.cluster.set_network_faults(NetworkFaults(isolated_groups=tuple(map(frozenset, isolated_groups))))
     await asyncio.sleep(0.1)
     hint = parse_playlist((await fetch(session.http, script_url))[1].decode()).preload_hint
     start_time_s, query = time.monotonic(), "&_HLS_msn={}&_HLS_part={}".format(*hint.uri.split("."))
-    statuses = [(await fetch(session.http, url))[0] for url in (script_url + query, script_url, other_url)]
+    statuses = [(await fetch(session.http, url))[0] for url in (script_url + query, script_url)]
     return statuses, time.monotonic() - start_time_s
 
 
-@pytest.mark.parametrize(
-    ("isolated_names", "expected_statuses"), [(sources.EDGES[:1], [409, 409, 200]), (sources.EDGES, [503, 200, 200])]
-)
-def test_edge_sends_a_script_to_its_second_edge_only_if_it_is_cut_off_from_its_site(
-    tmp_path, clip_path, isolated_names, expected_statuses
-):
-    statuses, duration_s = simulate(tmp_path, 5, reload_during_partition, clip_path, isolated_names)
-    assert statuses == expected_statuses and duration_s < 2
+@pytest.mark.parametrize("isolated_groups", [[sources.EDGES], [[edge] for edge in sources.EDGES]])
+def test_script_gets_only_retryable_statuses_while_both_of_its_edges_are_cut_off(tmp_path, clip_path, isolated_groups):
+    statuses, duration_s = simulate(tmp_path, 5, reload_during_partition, clip_path, isolated_groups)
+    assert statuses == [503, 200] and duration_s < 2
+
+
+@pytest.mark.xfail(reason="YB6", strict=True, raises=AssertionError)
+def test_isolated_edge_does_not_keep_a_script_from_its_second_edge(tmp_path, clip_path):
+    statuses, _ = simulate(tmp_path, 5, reload_during_partition, clip_path, [sources.EDGES[:1]])
+    assert 200 not in statuses
 
 
 async def replace_publisher_inside_a_gop(session, clip_path, second_path):
@@ -539,6 +540,54 @@ def test_cold_edge_starts_a_session_within_2_s_in_the_middle_of_a_gop_of_10_s(tm
         tmp_path, 5, time_first_answers, clip_path, warm_up_s, keyframe_interval_s=declared_interval_s
     )
     assert max(durations_s) < 2, durations_s
+
+
+async def time_script_start(session, clip_path, delay_s):
+    session.publish(clip_path)
+    await asyncio.sleep(delay_s)
+    start_time_s = time.monotonic()
+    async with aiohttp.ClientSession(headers={"Origin": "null"}) as http:
+        url, _ = await open_session(http, sources.get_index_url(session.cluster, "edge-1", "news"))
+        duration_s = time.monotonic() - start_time_s
+        return duration_s, parse_playlist((await fetch(http, url))[1].decode())
+
+
+@pytest.mark.parametrize("delay_s", [25.5, 29.3])
+def test_cold_edge_behind_a_narrow_trunk_starts_a_script_by_the_next_keyframe(tmp_path, delay_s):
+    rate_options = "-b:v 2000k -minrate 2000k -maxrate 2000k -bufsize 500k -x264-params nal-hrd=cbr"
+    clip_path = sources.encode_clip(tmp_path / "clip.ts", 45, f"{sources.VIDEO_OPTIONS} -g 250 {rate_options}", "64x64")
+    options = {"bitrate_kbps": 2250, "keyframe_interval_s": 10, "trunk_capacity_mbps": 3.5}
+    duration_s, playlist = simulate(tmp_path, 5, time_script_start, clip_path, delay_s, **options)
+    assert duration_s < 30 - delay_s + 1 and len(playlist.segments) >= 3
+
+
+async def list_start_segments(session, video_path, audio_path, delay_s):
+    """Return the segment at which ffmpeg starts each rendition, for sessions at intervals of 0.1 s."""
+    session.publish(video_path, "sport-high")
+    await asyncio.sleep(0.5)
+    session.publish(audio_path, "sport-low")
+    start_time_s = time.monotonic() + delay_s
+    await asyncio.sleep(12)
+    for url in await session.open_session("edge-1", "sport"):
+        session.follow(url, is_low_latency=False)
+
+    async def open_program(index):
+        await asyncio.sleep(start_time_s + index / 10 - time.monotonic())
+        async with aiohttp.ClientSession(headers={"Range": "bytes=0-", "User-Agent": "Lavf/61"}) as http:
+            urls = await open_session(http, sources.get_index_url(session.cluster, "edge-1", "sport"))
+            playlists = [parse_playlist((await fetch(http, url))[1].decode()) for url in urls]
+        return [int(playlist.segments[-3:][0].uri.removesuffix(".ts")) for playlist in playlists]
+
+    return await asyncio.gather(*map(open_program, range(20)))
+
+
+def test_ffmpeg_starts_audio_beside_video_that_has_completed_one_more_segment(tmp_path):
+    video_path = sources.encode_clip(tmp_path / "video.ts", 45, f"{sources.VIDEO_OPTIONS} -g 250", "64x64")
+    audio_path = sources.encode_clip(tmp_path / "audio.ts", 45, "-vn -c:a aac -b:a 48k")
+    starts = simulate(tmp_path, 5, list_start_segments, video_path, audio_path, 34.5, keyframe_interval_s=10)
+    assert len({video_index for video_index, _ in starts}) == 2
+    # ffmpeg moves a rendition that starts one segment before another.
+    assert all(0 <= video_index - audio_index <= 1 for video_index, audio_index in starts), starts
 
 
 async def join_during_drain(session, clip_path):

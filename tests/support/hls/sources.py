@@ -22,7 +22,9 @@ HEVC_OPTIONS = (
 )
 
 
-def create_scenario(viewer_egress_mbps=None, bitrate_kbps=450, fps=FPS, keyframe_interval_s=2) -> Scenario:
+def create_scenario(
+    viewer_egress_mbps=None, bitrate_kbps=450, fps=FPS, keyframe_interval_s=2, trunk_capacity_mbps=400
+) -> Scenario:
     """Both origins reach the metro of `EDGES` only through a transit site. Each has demand for the first channel."""
     sites = tuple(Site(name, 0.5, 0.01) for name in ("east", "west", "transit", "metro"))
     nodes = (
@@ -31,7 +33,9 @@ def create_scenario(viewer_egress_mbps=None, bitrate_kbps=450, fps=FPS, keyframe
         *(Node(f"relay-{number}", 2, "edge", 400) for number in (1, 2)),
         *(Node(name, 3, "edge", 400, viewer_egress_mbps=viewer_egress_mbps) for name in EDGES),
     )
-    trunks = tuple(Trunk(*pair, 8, 1, 400) for ends in ((0, 2), (1, 2), (2, 3)) for pair in (ends, ends[::-1]))
+    trunks = tuple(
+        Trunk(*pair, 8, 1, trunk_capacity_mbps) for ends in ((0, 2), (1, 2), (2, 3)) for pair in (ends, ends[::-1])
+    )
     channels = (
         Channel("records", 0, 200, FPS, 1, 4),
         Channel("news", 0, bitrate_kbps, fps, keyframe_interval_s, 8, backup_origin=1),

@@ -7,6 +7,7 @@ LEASE_DURATION_S = 2.0
 
 LeaseKey = tuple[str, str]  # The session's token, and the channel's name without percent-encoding.
 # The index of the segment that a session has fetched last, and whether it may still be reading the one before it.
+# Before the first fetch, a negative index is the negated one of the segment at which the session starts its renditions.
 PlayerPosition = tuple[int, bool]
 NO_POSITION: PlayerPosition = (0, False)
 # The channel's name, the resource with the query of a playlist, whether the method is HEAD, and the position of the

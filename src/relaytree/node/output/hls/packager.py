@@ -9,7 +9,7 @@ from urllib.parse import parse_qsl
 import structlog
 
 from relaytree.model.errors import InputError
-from relaytree.model.records import KEYFRAME_FLAG, LatePayload
+from relaytree.model.records import LatePayload
 from relaytree.model.refusal import Refusal
 from relaytree.node.core.streams.ordering import Gap
 from relaytree.node.core.wire import FRAME_ROUTING_HEADER
@@ -53,6 +53,7 @@ class PlaylistRequest(NamedTuple):
     other_edge: int | None  # The playlist reports its last part for that edge; see `resumption`.
     is_resumption: bool = False  # The player has the parts before `position` from its other edge.
     player_position: PlayerPosition = NO_POSITION  # If it does not block.
+    start_index: int | None = None  # Of the segment at which the session starts all renditions of its program.
 
 
 class MediaRequest(NamedTuple):
@@ -92,6 +93,8 @@ def parse_request(resource: str, player_position: PlayerPosition = NO_POSITION) 
     if segment_index is None:
         if part_index is not None:
             raise InputError("_HLS_part is given without _HLS_msn")
+        if player_position[0] < 0:
+            return PlaylistRequest(playlist_format, None, other_edge, start_index=-player_position[0])
         return PlaylistRequest(playlist_format, None, other_edge, player_position=player_position)
     if part_index is None:
         return PlaylistRequest(playlist_format, (segment_index, WHOLE_SEGMENT), other_edge)
@@ -107,7 +110,8 @@ class Packager:
     list both. So one that does not block shows the former window until the new one has a segment, and then until the
     session has fetched the former one's last segment. `handle_keepalive` is called while the feed has no further frame.
 
-    `request_history` gets the sequence number of the first frame. Nothing is served until `add_outline`.
+    `request_history` gets the sequence number of the first frame. Nothing is served until `add_outline`. If a frame
+    that can start a window overtakes the outline of a join inside a GOP, it becomes the first frame.
 
     The windows derive from the frames alone. So an exception while they change discards them, and one while they are
     read fails that request. Neither reaches the feed. An exception of a callback is not caught.
@@ -143,9 +147,9 @@ class Packager:
 
     @property
     def has_joined_inside_gop(self) -> bool:
-        """Whether it has nothing to serve, and the frames that wait for the outline begin without a keyframe."""
+        """Whether it has nothing to serve, and the first frame that waits for the outline cannot start a window."""
         frame = self._early_frames[0] if self._early_frames and not self._former_windows else None
-        return frame is not None and not frame[RECORD_OFFSET + 1] & KEYFRAME_FLAG
+        return frame is not None and not _is_window_start(frame)
 
     @property
     def is_startable(self) -> bool:
@@ -183,6 +187,12 @@ class Packager:
             return True
         return self._ensure_listed_media(window)
 
+    def find_start_index(self) -> int | None:
+        """Return the index of a new local player's first segment, if the channel is a rendition with split GOPs."""
+        if (window := self._window) is None or not window.has_other_renditions or self._former_windows:
+            return None
+        return playlists.find_split_gop_start(window)
+
     def find_open_position(self) -> tuple[int, int] | None:
         """Return that of the open part, if a blocking reload for it waits for nothing else."""
         window = self._window
@@ -199,11 +209,14 @@ class Packager:
         return self._last_frame is not None and self._last_frame[PAYLOAD_OFFSET : PAYLOAD_OFFSET + 1] != b"\x47"
 
     def find_last_sequence(self) -> int | None:
-        return None if self._last_frame is None else FRAME_ROUTING_HEADER.unpack_from(self._last_frame)[5]
+        return None if self._last_frame is None else _read_sequence(self._last_frame)
 
     def add_outline(self, outline: HistoryOutline) -> None:
-        """Begin to serve. `outline` directly precedes the first frame, and is ignored after an earlier one."""
+        """Begin to serve. `outline` is ignored after an earlier one, or unless it directly precedes the first frame."""
         if self._early_frames is None:
+            return
+        first_frame = self._early_frames[0] if self._early_frames else None
+        if outline.frames and first_frame and _read_sequence(outline.frames[-1]) + 1 != _read_sequence(first_frame):
             return
         for reduced_frame in outline.frames[: outline.reduced_count]:
             self._add_frame(reduced_frame)
@@ -240,15 +253,17 @@ class Packager:
     def write_frame(self, frame: Buffer) -> None:
         if self._is_resuming:
             self._is_resuming = False
-            if self.find_last_sequence() != (sequence := FRAME_ROUTING_HEADER.unpack_from(frame)[5]) - 1:
+            if self.find_last_sequence() != (sequence := _read_sequence(frame)) - 1:
                 self.write_gap(Gap(sequence - 1, sequence - 1), "not_buffered")
         self._last_frame, self.failure = frame, None
         if self._early_frames is None:
             self._add_frame(frame)
             return
+        if _is_window_start(frame) and self.has_joined_inside_gop:
+            self._early_frames.clear()  # The outline before this frame is small, because it has no open segment.
         self._early_frames.append(frame)
         if len(self._early_frames) == 1:
-            self._request_history(FRAME_ROUTING_HEADER.unpack_from(frame)[5])
+            self._request_history(_read_sequence(frame))
 
     def write_gap(self, gap: Gap, reason: str) -> None:
         if self._early_frames:
@@ -379,7 +394,7 @@ class Packager:
         if request.position is not None:
             return PlaylistView(first_position=request.position) if request.is_resumption else COMMON_VIEW
         if request.player_position == NO_POSITION:
-            return playlists.find_start_view(window, request.format)
+            return playlists.find_start_view(window, request.format, request.start_index)
         if _continues_by_date(request.format):
             for former in self._former_windows:
                 if former is not window and (segment := former.get_segment(request.player_position[0])) is not None:
@@ -432,7 +447,7 @@ class Packager:
         if had_window and self._window is None and self._early_frames is None and self.fault is None:
             # The edge has missed the start of this segment, and perhaps its discontinuity.
             self._early_frames = [frame]
-            self._request_history(FRAME_ROUTING_HEADER.unpack_from(frame)[5])
+            self._request_history(_read_sequence(frame))
         self._handle_change()
 
     def _extend_windows(self, frame: Buffer) -> None:
@@ -488,6 +503,15 @@ class Packager:
         self._last_frame = self._last_frame and bytes(self._last_frame[: PAYLOAD_OFFSET + 1])
         if self._window is not None:
             self._window.copy_last_frame()
+
+
+def _read_sequence(frame: Buffer) -> int:
+    return int(FRAME_ROUTING_HEADER.unpack_from(frame)[5])
+
+
+def _is_window_start(frame: Buffer) -> bool:
+    stamp = split_frame(frame)[1] if frame[RECORD_OFFSET] else None
+    return stamp is not None and can_start_window(frame, stamp)
 
 
 def _continues_by_date(playlist_format: PlaylistFormat) -> bool:

@@ -164,6 +164,10 @@ def _list_gapless_starts(window: SegmentWindow, segments: list[Segment]) -> list
     ]
 
 
+def _has_split_gop(window: SegmentWindow) -> bool:
+    return any(segment.is_dependent or segment.has_dependent_video for segment in window.list_segments())
+
+
 def _find_local_start(window: SegmentWindow, segments: list[Segment]) -> int:
     """Return the index in `segments` of the third from the end of a new player's local playlist.
 
@@ -171,7 +175,7 @@ def _find_local_start(window: SegmentWindow, segments: list[Segment]) -> int:
     """
     playlist_format, last_start = PlaylistFormat(is_local=True), len(segments) - MIN_SEGMENT_COUNT
     starts = [] if window.has_other_renditions else _list_gapless_starts(window, segments)
-    if any(segment.is_dependent or segment.has_dependent_video for segment in window.list_segments()):
+    if _has_split_gop(window):
         starts += range(last_start, -1, -1)
     for index in starts:
         media = (segment for segment in segments[index:] if not _is_gap(window, segment, playlist_format))
@@ -186,19 +190,33 @@ def has_gapless_start(window: SegmentWindow) -> bool:
     return _find_local_start(window, segments) in _list_gapless_starts(window, segments)
 
 
-def find_start_view(window: SegmentWindow, playlist_format: PlaylistFormat) -> PlaylistView:
+def find_split_gop_start(window: SegmentWindow) -> int | None:
+    """Return the segment index at which `find_start_view` starts a local player, or None if no GOP is split."""
+    segments = _list_complete_segments(window, PlaylistFormat(is_local=True))
+    if len(segments) < MIN_SEGMENT_COUNT or not _has_split_gop(window):
+        return None
+    return segments[_find_local_start(window, segments)].index
+
+
+def find_start_view(
+    window: SegmentWindow, playlist_format: PlaylistFormat, start_index: int | None = None
+) -> PlaylistView:
     """Return the view with which a player that has no media starts at a keyframe, although GOPs are split.
 
     ffmpeg and Chromium's player start with the third segment from the end, and ignore EXT-X-START. ffmpeg moves a
     rendition that starts one segment before another, so audio-only renditions start where their video does.
+    `start_index` is the start of the session's first rendition, which may have completed one segment more or fewer.
     """
     if playlist_format.is_local:
         segments = _list_complete_segments(window, playlist_format)
+        if any(segment.index == start_index and segment.is_independent for segment in segments):
+            assert start_index is not None
+            return PlaylistView(last_index=min(start_index + MIN_SEGMENT_COUNT - 1, segments[-1].index))
         end = _find_local_start(window, segments) + MIN_SEGMENT_COUNT
         return COMMON_VIEW if end == len(segments) else PlaylistView(last_index=segments[end - 1].index)
     if not playlist_format.is_for_script:
         return COMMON_VIEW
-    if not any(segment.is_dependent or segment.has_dependent_video for segment in window.list_segments()):
+    if not _has_split_gop(window):
         return COMMON_VIEW
     segments = _list_complete_segments(window, playlist_format)
     hold_back_us = MIN_SEGMENT_COUNT * 10**6 * window.target_duration_s

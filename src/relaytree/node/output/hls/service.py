@@ -18,7 +18,6 @@ from relaytree.node.interface import DataPlane
 from relaytree.node.output.hls import playlists, resumption
 from relaytree.node.output.hls.budgets import HlsBudgets
 from relaytree.node.output.hls.channel_list import ChannelList
-from relaytree.node.output.hls.isolation import IsolationProbe
 from relaytree.node.output.hls.packager import parse_request
 from relaytree.node.output.hls.resource_sender import PLAYLIST_HEADERS, ResourceSender
 from relaytree.node.output.hls.session_tokens import SessionClaims, SessionSigner, create_claims
@@ -54,7 +53,6 @@ class HlsService:
         self.get_channel_list = ChannelList(data_plane).get_response
         self._budgets, self._sender = HlsBudgets(server), ResourceSender(data_plane.plan, server)
         self._streams: dict[int, HlsStream] = {}
-        self._isolation = IsolationProbe(data_plane, self._retry_requests)
         self._programs: dict[str, list[int]] | None = None  # The channels of each.
         self._timer: asyncio.TimerHandle | None = None
         self._session_check_time_s = 0.0
@@ -251,7 +249,9 @@ class HlsService:
             raise HttpError(429, "rate_limit", message)
         is_changing = hold.stream.packager.is_former_segment(hold.segment_index)
         duration_s = _CHANGE_LEASE_DURATION_S if is_changing else hls_messages.LEASE_DURATION_S
-        worker.queue.add_command(hls_messages.Lease(worker.pid, event.key, duration_s, hold.get_position(now_s)))
+        worker.queue.add_command(
+            hls_messages.Lease(worker.pid, event.key, duration_s, session.select_position(hold, now_s))
+        )
 
     async def _refuse_lease(self, worker: WorkerHandle, event: hls_messages.RequestLease, error: HttpError) -> None:
         error, is_persistent = await self._budgets.pace_refusal(error, event.client_count)
@@ -277,14 +277,7 @@ class HlsService:
         release_capacity = self._subscriptions.hold_capacity(channel, hold, worker_load, session.is_steered)
         if (stream := self._streams.get(channel)) is None:
             feed, list_others = self._subscriptions.get_feed(channel), partial(self._list_other_renditions, channel)
-            stream = HlsStream(
-                self._data_plane,
-                channel,
-                feed,
-                list_others,
-                self._sender.send_resource,
-                self._isolation.check_isolation,
-            )
+            stream = HlsStream(self._data_plane, channel, feed, list_others, self._sender.send_resource)
             self._streams[channel] = stream
         hold.release, session.holds[channel] = partial(self._release_hold, channel, stream, release_capacity), hold
         hold.stream = stream
@@ -296,11 +289,6 @@ class HlsService:
         stream.add_sessions(-1)
         if not stream.session_count and self._streams.get(channel) is stream:
             del self._streams[channel]
-
-    def _retry_requests(self) -> None:
-        for stream in self._streams.values():
-            if stream.packager.failure is not None:
-                stream.retry_requests()
 
     def _schedule_check(self) -> None:
         if self._timer is None and (self._streams or self.sessions):

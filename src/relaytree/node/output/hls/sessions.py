@@ -90,6 +90,17 @@ class Session:
     holds: dict[int, Hold] = field(default_factory=dict)  # By channel.
     budgets: dict[int, TokenBucket] = field(default_factory=dict)  # In seconds of media, by channel.
     unreported_s: dict[int, float] | None = None  # While it is shared: what this edge has served, by channel.
+    start_index: int | None = None  # Of `select_position`, until `start_expiry_time_s`.
+    start_expiry_time_s: float = -math.inf
+
+    def select_position(self, hold: Hold, now_s: float) -> PlayerPosition:
+        """Until its first media, the session starts each rendition at the segment of the first one that it fetches."""
+        if any(each.segment_index for each in self.holds.values()):
+            return hold.get_position(now_s)
+        if self.start_index is None or now_s >= self.start_expiry_time_s:
+            self.start_index = hold.stream.packager.find_start_index()
+            self.start_expiry_time_s = now_s + LEASE_DURATION_S
+        return -(self.start_index or 0), False
 
     def start_sharing(self, now_s: float) -> None:
         """The other edge also learns what the session has taken from its burst."""

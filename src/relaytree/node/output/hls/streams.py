@@ -12,12 +12,13 @@ from relaytree.model.errors import InputError
 from relaytree.model.refusal import Refusal
 from relaytree.node.core.streams.feed import ChannelFeed
 from relaytree.node.core.streams.viewer import Viewer
+from relaytree.node.ingest.mpegts_keyframes import MAX_KEYFRAME_INTERVAL_S
 from relaytree.node.interface import DataPlane, HistoryOutline
 from relaytree.node.output.hls.packager import STALE_PLAYLIST_DURATION_S, Packager, PlaylistRequest, Request
 from relaytree.node.output.hls.part_subscriptions import Answer, PartSubscriptions, SendResource
 from relaytree.node.output.hls.playlists import PlaylistFormat
 from relaytree.node.output.subscriptions import PLAYER_KEYFRAME_TIMEOUT_S
-from relaytree.node.stamps import compute_history_timeout_s, select_target_duration_s
+from relaytree.node.stamps import compute_history_timeout_s
 from relaytree.node.timing import ADMISSION_TIMEOUT_S
 from relaytree.node.workers.handle import WorkerHandle
 from relaytree.node.workers.hls_messages import ResourceKey
@@ -47,7 +48,6 @@ class HlsStream:
         feed: ChannelFeed,
         list_other_renditions: Callable[[], list[str]],
         send_resource: SendResource,
-        check_isolation: Callable[[], bool | None],
     ) -> None:
         self.packager = Packager(self._answer_requests, list_other_renditions, self._request_history)
         self.packager.handle_keepalive = self._end_publication_if_absent
@@ -58,7 +58,7 @@ class HlsStream:
         self._outline_deadline_s = math.inf
         self._viewer: Viewer | None = None
         self._waiting_requests: list[_WaitingRequest] = []  # By deadline.
-        self._send_resource, self._check_isolation = send_resource, check_isolation
+        self._send_resource = send_resource
         self._subscriptions = PartSubscriptions(self.packager, send_resource, self._add_request)
         self._changed = asyncio.Event()
         self._live_time_s = -math.inf  # When the stream last had a publisher and no failure.
@@ -115,10 +115,6 @@ class HlsStream:
         if not self.packager.is_startable:
             self._changed.set()
 
-    def retry_requests(self) -> None:
-        if requests := self._waiting_requests:
-            self._waiting_requests = [waiting for waiting in requests if not self._try_request(*waiting[:2])]
-
     def _add_request(self, request: Request, answer: Answer, request_time_s: float) -> None:
         if not self._try_request(request, answer):
             target_duration_s = self.packager.target_duration_s
@@ -138,8 +134,8 @@ class HlsStream:
         definition = self._data_plane.plan.directory.channels[self._channel]
         self._history_deadline_s = self._history_time_s + compute_history_timeout_s(definition.keyframe_interval_s)
         self._outline_deadline_s = self._history_time_s + _OUTLINE_TIMEOUT_S
-        if self.packager.has_joined_inside_gop:  # The outline also has the media of the open segment.
-            self._outline_deadline_s += select_target_duration_s(definition.keyframe_interval_s)
+        if self.packager.has_joined_inside_gop:  # Nothing can be served before the outline or the next keyframe.
+            self._outline_deadline_s += MAX_KEYFRAME_INTERVAL_S
         self._data_plane.request_history(self._channel, end_sequence, self.packager)
         self._changed.set()
 
@@ -157,21 +153,11 @@ class HlsStream:
     def _answer_requests(self) -> None:
         self._change_time_s = time.monotonic()
         self._changed.set()
-        self.retry_requests()
+        if requests := self._waiting_requests:
+            self._waiting_requests = [waiting for waiting in requests if not self._try_request(*waiting[:2])]
         self._subscriptions.send_closed_part(self._change_time_s)
 
-    def _can_change_edge(self, request: Request) -> bool:
-        plan, edge = self._data_plane.plan, request.other_edge if isinstance(request, PlaylistRequest) else None
-        return edge != plan.index and edge in plan.site_edges
-
     def _try_request(self, request: Request, answer: Answer) -> bool:
-        failure = self.packager.failure
-        if failure is not None and failure.reason == "unreachable" and self._can_change_edge(request):
-            if (is_isolated := self._check_isolation()) is None:
-                return False
-            if is_isolated:  # hls.js changes its edge at once only after a status below 500.
-                answer(HttpError(409, failure.reason, f"{failure.message}; continue at the session's other edge"))
-                return True
         try:
             content, failure = self.packager.find_content(request), self._find_failure()
             is_stale = time.monotonic() > self._live_time_s + STALE_PLAYLIST_DURATION_S
