@@ -141,6 +141,17 @@ def create_cold_packager(frames):
     return packager
 
 
+def test_outline_of_audio_has_media_only_at_the_start_of_each_segment(clips):
+    origin, history = Origin(keyframe_interval_s=10), SegmentHistory()
+    publish_program(origin, clips, 250, 1, 0, (35, 35))
+    for sequence, frame in enumerate(origin.frames[1], 1):
+        history.add_frame(sequence, frame)
+    frames, reduced_count = take_section(bytearray(history.encode_history(len(origin.frames[1]))))
+    reduced_frames = frames[:reduced_count]
+    media_count = sum(bool(split_frame(frame)[0]) for frame in reduced_frames)
+    assert 3 <= media_count == len(list_segment_stamps(reduced_frames))
+
+
 @pytest.mark.parametrize("create_edge", [create_warm_packager, create_cold_packager])
 @pytest.mark.parametrize(("end_time_s", "audio_lag_s"), [(35, 0), (35, -0.5), (35, 0.5), (40, -0.5), (40, 0.5)])
 def test_ffmpeg_starts_audio_only_rendition_at_the_same_segment_as_video_with_split_gops(

@@ -96,10 +96,11 @@ class SegmentHistory:
 
 
 def _remove_media(frame: Buffer) -> bytes:
-    """Keep the headers and the stamp, and the tables with which a stamped keyframe begins."""
+    """Keep the headers and the stamp, and the tables with which a segment's first keyframe begins."""
     view = memoryview(frame)
     payload, stamp = split_frame(view)
-    kept_size_bytes = KEYFRAME_START_BYTES if frame[RECORD_OFFSET + 1] & KEYFRAME_FLAG else 0
+    is_segment_start = stamp is not None and not stamp.part_index
+    kept_size_bytes = KEYFRAME_START_BYTES if is_segment_start and frame[RECORD_OFFSET + 1] & KEYFRAME_FLAG else 0
     content = b"".join((payload[:kept_size_bytes], view[FRAME_HEADER_SIZE + len(payload) :])) if stamp else b""
     *fields, _, sequence, origin_time_us = FRAME_HEADER.unpack_from(view)
     return FRAME_HEADER.pack(*fields, len(content), sequence, origin_time_us) + content
