@@ -190,7 +190,8 @@ class NodePlan:
         self._complete_superseded_switchovers(update)
         former_trees = self._find_former_trees(update)
         for channel, assignment in update.origin_assignments.items():
-            if channel < len(self.directory.channels) and assignment.node != self.get_planned_assignment(channel).node:
+            has_route = channel * ROUTE_FIELD_COUNT < len(self._routes)
+            if has_route and assignment.node != self.get_planned_assignment(channel).node:
                 self.former_parents[channel] = self.get_parents(channel)
         if self.epoch is not None and update.base_epoch is None:
             self._discard_lost_state(update, directory, self.epoch)
