@@ -153,7 +153,7 @@ at that time, so a later entry can replace its mechanism or its figures. The [ma
 - [What the first live runs of curlew-300 found](first-live-runs.md)
 - [The cluster on many machines](many-machines.md)
 - [The whole network on many machines](whole-network-on-many-machines.md)
-- [Where the time goes at full size](where-the-time-goes.md)
+- [Where the time goes at full size](where-the-time-goes.md), and [after the last fixes](last-full-size-run.md)
 
 ## Bugs
 

@@ -47,7 +47,7 @@ The sources are the customer's four promises, [guarantees](../docs/guarantees.md
 | loops | None at any instant. | `loop` |
 | tokens and processes | A wrong token gets 401 or 403. No log has a token or a traceback, and no process exits. | `token`, `process` |
 
-Not checked here: slowdowns and throttles, overload, slow readers, SRT, multicast, fMP4, renditions, browsers, token rotation, the bill and leases,
+Not checked here: overload, slow readers, SRT, multicast, fMP4, renditions, browsers, token rotation, the bill and leases,
 the offline commands, and more than one machine.
 
 The checker is more lenient than the guarantees in four places. It compares bytes without the PAT and PMT. Any fault or heal excuses refusals for 2 s.
