@@ -101,3 +101,9 @@ and then moved the late one up to 7 positions further. Held datagrams with two o
 An independent tester (a model) judged that search too lenient. It accepts any order of 12 datagrams, as the product does, and would excuse 261 of the 397 cases. So the test
 now also permits no more than those 28. If the second order must explain the arrivals by one late datagram within the 12, only 13 cases are excused. The other 15 are
 an expected failure: `test_late_datagram_is_repaired_unless_another_late_datagram_explains_the_arrivals`. [XD3](bugs/XD3-late-audio-datagram-looks-like-a-loss.md) is a further case.
+
+## Review of the proof for IG16
+
+An independent reviewer (a model) accepted the proof only for receivers that read nothing but counters. PES starts and timestamps could often decide.
+Of the 28 cases that the replacement test excuses, only 8 have a second explanation by one datagram that is 2 to 4 positions late. The test also omits real H.264 and consecutive reorderings.
+So it is less strict than the tester's script, which still fails, and IG16 stays open.

@@ -86,7 +86,7 @@ def test_resume_before_a_switchover_gets_a_gap_only_after_its_frames_have_expire
     assert (sink.refusal and sink.refusal.reason, len(sink.gaps)) == expected
 
 
-def test_refusal_of_a_resume_names_the_frames_that_only_the_former_origin_has():
+def resume_without_a_former_link():
     """The epochs of this overlay release the links of the former tree at once."""
     overlay = SwitchoverOverlay()
     overlay.network.run_for(4)
@@ -94,7 +94,18 @@ def test_refusal_of_a_resume_names_the_frames_that_only_the_former_origin_has():
     overlay.network.run_for(0.3)
     sink = overlay.add_viewer(EDGES[0], after_sequence=final_sequence - 3)
     overlay.network.run_for(2)
+    return sink, final_sequence
+
+
+def test_refusal_of_a_resume_names_the_frames_that_only_the_former_origin_has():
+    sink, final_sequence = resume_without_a_former_link()
     assert f"former origin, which numbered frames {final_sequence - 2} to {final_sequence} " in sink.refusal.message
+
+
+@pytest.mark.xfail(reason="SW3", strict=True, raises=AssertionError)
+def test_resume_without_a_former_link_gets_the_frames_of_the_former_origin():
+    sink, _ = resume_without_a_former_link()
+    assert (sink.refusal, sink.gaps) == (None, [])
 
 
 def test_new_origin_numbers_its_retained_frames_only_for_a_child_or_after_a_timeout():
