@@ -42,6 +42,7 @@
 In the further seed, 8130, a stream is late for over 2 s after a cut. Two seeds that failed before have another gap or ended stream. These runs were not traced; the probable cause is [RC3](RC3-backlog-behind-a-full-lease.md), with less free rate.
 While the failure spare is deferred, its pairs count as unprotected. A detour still leases what it needs, and so does the first reservation on a trunk.
 After the outages above, full plans returned to 24.7 Mbit/s instead of 22.6, so a lease of 24 would have risen after the hour.
+The fix caused [YF1 and YF2](YF1-YF2-deferred-rise-breaks-planner-outage.md).
 
 **Test.** From `test_lost_relay_raises_no_lease_with_a_term` on in `tests/planning/test_leases.py`, and `test_outages_of_the_edges_raise_no_nearly_full_lease` in `tests/virtual_time/test_leases.py`.
 The tests of guesses reported descriptors for channels without a publisher, so their reports now list the publishers too.

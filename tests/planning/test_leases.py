@@ -468,9 +468,9 @@ def report_publishers(driver, channel_count):
     driver.engine.handle_report(NodeReport(0, 1, driver.plan.epoch, published_channels=list(range(channel_count))))
 
 
-def create_nearly_full_metro(published_count=12):
-    """Three edges watch 6 of 12 channels, and require 22.6 of the 25 Mbit/s that are leased."""
-    trunk = replace(create_trunk(0, 1, PRICE), lease_sizes_mbps=(1000,), min_term_s=1e7, committed_mbps=25)
+def create_nearly_full_metro(published_count=12, committed_mbps=25):
+    """Three edges watch 6 of 12 channels, and require 22.6 Mbit/s of `committed_mbps`."""
+    trunk = replace(create_trunk(0, 1, PRICE), lease_sizes_mbps=(1000,), min_term_s=1e7, committed_mbps=committed_mbps)
     driver = EngineDriver(
         create_topology([3], [trunk], [create_channel(each, 2000) for each in range(12)]), METRO_PAIRS
     )
@@ -604,3 +604,69 @@ def test_only_recurring_backlogs_raise_a_lease_with_a_term(interval_s, limits_kb
             driver.run_for(duration_s)
         assert driver.now_s > RECURRENCE_DURATION_S or list_leased_rates_mbps(driver.results) == [5]
     assert list_leased_rates_mbps(driver.results) == expected_mbps
+
+
+@pytest.mark.parametrize("cause", ["loss", "drain"])
+def test_returned_edge_restores_the_failure_spare_within_the_lease(cause):
+    driver = create_nearly_full_metro(committed_mbps=23)
+    for edge in (1, 2, 3):
+        set_unavailable_edges(driver, cause, {edge})
+        driver.run_for(6)
+        set_unavailable_edges(driver, cause, ())
+        driver.run_for(5)
+        assert driver.results[-1].statistics.unprotected_pair_count == 0
+    assert list_leased_rates_mbps(driver.results) == [23]
+
+
+def test_failure_spare_that_exceeds_the_lease_after_a_recovery_raises_it(monkeypatch):
+    monkeypatch.setattr("relaytree.planning.routing.router._MAX_REBALANCED_BRANCH_COUNT", 0)
+    driver = create_nearly_full_metro(committed_mbps=23)
+    set_unavailable_edges(driver, "loss", {1})
+    assert list_leased_rates_mbps(driver.run_for(20)) == [23]
+    set_unavailable_edges(driver, "loss", ())
+    driver.run_for(5)
+    assert (get_lease(driver.plan).leased_mbps, driver.results[-1].statistics.unprotected_pair_count) == (1000, 0)
+
+
+def test_full_lease_withdraws_only_the_waiting_pairs_behind_it():
+    trunk = replace(create_trunk(0, 1, PRICE), lease_sizes_mbps=(1000,), min_term_s=1e7, committed_mbps=25)
+    trunks, channels = (
+        [trunk, create_trunk(0, 2), create_trunk(1, 3)],
+        [create_channel(each, 2000) for each in range(12)],
+    )
+    driver = EngineDriver(create_topology([3, 1, 1], trunks, channels), METRO_PAIRS)
+    driver.settle()
+    report_publishers(driver, 6)
+    driver.settle(20)
+    withdrawn_pairs, other_pairs = [*IDLE_PAIRS, (7, 5)], [(6, 4), (7, 4)]
+    driver.set_viewers(withdrawn_pairs + other_pairs, 1, is_blocked=True)
+    driver.run_for(40)
+    assert driver.get_refusal_reasons() == dict.fromkeys(withdrawn_pairs, "no_publisher")
+    assert driver.settle().served_pairs == {*METRO_PAIRS, *other_pairs}
+    assert list_leased_rates_mbps(driver.results) == [25]
+
+
+@pytest.mark.xfail(reason="YF2", strict=True, raises=AssertionError)
+def test_viewers_who_wait_behind_a_full_lease_get_no_planned_no_publisher():
+    """Without planners, that refusal outlasts the publisher's start."""
+    driver = create_nearly_full_metro(published_count=6)
+    driver.set_viewers(IDLE_PAIRS, 1, is_blocked=True)
+    driver.run_for(3)
+    assert "no_publisher" not in driver.get_refusal_reasons().values()
+
+
+@pytest.mark.xfail(reason="YC6", strict=True, raises=AssertionError)
+def test_brief_loss_of_a_transit_site_without_viewers_leases_no_idle_trunk():
+    trunks = [create_trunk(0, 1, 0.55), create_trunk(0, 2, 0.6), create_trunk(1, 2, 0.1)]
+    trunks = [replace(each, lease_sizes_mbps=(100,), min_term_s=1e7) for each in trunks]
+    pairs = [(0, 1), (0, 3)]
+    driver = EngineDriver(create_topology([2, 2], trunks, [create_channel(0, 500)]), pairs)
+    driver.settle(10)
+    driver.set_viewers(pairs, 0)
+    driver.settle(10)
+    lease_count = len(driver.plan.leases)
+    set_unavailable_edges(driver, "loss", {1, 2})
+    driver.run_for(3)
+    set_unavailable_edges(driver, "loss", ())
+    driver.run_for(10)
+    assert len(driver.plan.leases) == lease_count

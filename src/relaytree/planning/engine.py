@@ -677,6 +677,10 @@ class PlanningEngine:
             planner.floors.displace_channels()
             self._is_headroom_stale |= planner.editor.moved_count > moved_count
             self._settle_surges(now_s)
+        if Cause.INTERVAL not in causes and planner.leases.rises.pop_rebalancing(now_s):
+            if self._migration is None and not planner.evacuation.is_running:
+                planner.router.rebalance_relays(planner.leases.rises.has_fault_excess)
+            self._is_headroom_stale = True
         expired_pairs = self._unadmitted_pairs.pop_expired(now_s, len(planner.network.state.channels))
         is_overdue = any(planner.network.state.flags[pair] & ACTIVE for pair in expired_pairs)
         if planner.evacuation.transfer is None:
@@ -837,11 +841,12 @@ class PlanningEngine:
         rises.start_epoch(now_s, not self._find_unreported_nodes().any(), bool(is_blocked.any()), backlog_kbps)
         if len(planner.precedence.find_idle_pairs()[0]):
             is_exceeded = self._estimate_lease_requirements(now_s, False).total_kbps > network.lease_targets_kbps
-            if (is_exceeded & (network.tariffs.terms_s > 0)).any():
-                planner.precedence.withdraw_idle_pairs()
+            is_exceeded &= network.tariffs.terms_s > 0
+            if is_exceeded.any():
+                planner.precedence.withdraw_idle_pairs(is_exceeded)
                 self._is_headroom_stale = True
                 self._update_headroom(now_s)
-                planner.precedence.withdraw_idle_pairs()  # The sizing of the headroom serves pairs too.
+                planner.precedence.withdraw_idle_pairs(is_exceeded)  # The sizing of the headroom serves pairs too.
         planner.descriptors.fit_guesses_to_leases(
             lambda has_changed: rises.select_covered_kbps(self._estimate_lease_requirements(now_s, has_changed)),
             is_full,

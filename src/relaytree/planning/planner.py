@@ -215,7 +215,7 @@ class Planner:
         if not is_changed.any():
             return
         state.nodes["is_partitioned"] = is_partitioned
-        self.leases.rises.start_settling(self.editor.now_s)
+        self.leases.rises.start_settling(self.editor.now_s, is_recovery=not (is_changed & is_partitioned).any())
         state.hops["is_partitioned"][state.hop_indexes.diagonal()] = self.network.sum_by_site(is_partitioned) > 0
         state.route_states[:, state.nodes["site"][is_changed]] = STALE
         damaged_channels, healed_channels = (

@@ -16,8 +16,11 @@ from relaytree.planning.demand.demand import Demand
 from relaytree.planning.steiner.graph import Floats
 from relaytree.planning.tables.network import Network
 
-# This long after a change of availability, the relays are balanced again and the join forecast has recovered.
+# This long after a change of availability, the join forecast has recovered.
 SETTLING_DURATION_S = 600.0
+# After a node or trunk returns, its viewers get the first delay before the relays are chosen again. The headroom gets
+# the second one to follow. A failure spare that then exceeds the lease raises it.
+REBALANCING_DELAY_S, SPARE_DELAY_S = 2.0, 2.0
 MAX_DEFERRAL_S = 3600.0  # Any excess that lasts this long, or for the term if that is shorter, raises the lease.
 # Planned branches wait this long for a release: in all while an edge lacks a channel, and otherwise without progress.
 BLOCKED_TIMEOUT_S, STALLED_TIMEOUT_S = 0.5, 3.0
@@ -48,10 +51,12 @@ class _Reference(NamedTuple):
 class LeaseRises:
     """For each epoch, call `start_epoch` and then `record_requirements`."""
 
-    def __init__(self, network: Network, demand: Demand, unavailable: Hashable) -> None:
+    def __init__(self, network: Network, demand: Demand, unavailable: frozenset[Hashable]) -> None:
         self._network, self._demand, self._unavailable = network, demand, unavailable
         trunk_count = len(network.trunks)
         self._now_s, self._settling_end_s = 0.0, -math.inf
+        # Both are infinite if the latest change of availability was an outage, and the first also once it has passed.
+        self._rebalancing_time_s, self._spare_time_s = math.inf, math.inf if unavailable else 0.0
         self._is_demand_known = self._is_edge_blocked = False
         self._reference = _Reference(np.full(trunk_count, -np.inf), np.zeros(trunk_count), np.zeros((3, trunk_count)))
         # The excess began within `SETTLING_DURATION_S` of a change of availability, and has raised no lease.
@@ -63,14 +68,24 @@ class LeaseRises:
         # The first and the latest time of a series of backlogs that did not fit the lease.
         self._first_backlog_times_s, self._last_backlog_times_s = np.full((2, trunk_count), -np.inf)
 
-    def record_availability(self, unavailable: Hashable, now_s: float) -> None:
+    def record_availability(self, unavailable: frozenset[Hashable], now_s: float) -> None:
         """`unavailable` identifies the nodes and trunks that are out of service."""
         if unavailable != self._unavailable:
+            self.start_settling(now_s, is_recovery=unavailable < self._unavailable)
             self._unavailable = unavailable
-            self.start_settling(now_s)
 
-    def start_settling(self, now_s: float) -> None:
+    def start_settling(self, now_s: float, is_recovery: bool) -> None:
+        """`is_recovery`: the change of availability only returns nodes or trunks to service."""
         self._settling_end_s = now_s + SETTLING_DURATION_S
+        self._rebalancing_time_s = now_s + REBALANCING_DELAY_S if is_recovery else math.inf
+        self._spare_time_s = self._rebalancing_time_s + SPARE_DELAY_S
+
+    def pop_rebalancing(self, now_s: float) -> bool:
+        """Return whether to choose the relays behind the trunks with `has_fault_excess` again, once for a recovery."""
+        if now_s < self._rebalancing_time_s:
+            return False
+        self._rebalancing_time_s, self._spare_time_s = math.inf, now_s + SPARE_DELAY_S
+        return bool(self.has_fault_excess.any())
 
     def start_epoch(self, now_s: float, is_demand_known: bool, is_edge_blocked: bool, backlog_kbps: Floats) -> None:
         """`is_demand_known`: every node has reported. `is_edge_blocked`: an edge lacks a planned channel.
@@ -81,8 +96,10 @@ class LeaseRises:
         self._now_s, self._is_demand_known, self._is_edge_blocked = now_s, is_demand_known, is_edge_blocked
 
     def get_deadline_s(self) -> float | None:
-        """Return when a wait for a release next times out."""
+        """Return when a wait for a release, or a delay after a recovery, next ends."""
         times_s = np.append(self._wait_times_s + BLOCKED_TIMEOUT_S, self._progress_times_s + STALLED_TIMEOUT_S)
+        if self.has_fault_excess.any():
+            times_s = np.append(times_s, [self._rebalancing_time_s, self._spare_time_s])
         times_s = times_s[np.isfinite(times_s) & (times_s > self._now_s)]
         return float(times_s.min()) if len(times_s) else None
 
@@ -96,6 +113,10 @@ class LeaseRises:
             return total_kbps
         lasting_kbps = np.maximum(served_kbps, np.minimum(steady_kbps, self._scale_reference_kbps()))
         lasting_kbps = np.where(self.has_fault_excess | (now_s < self._settling_end_s), lasting_kbps, steady_kbps)
+        if now_s >= self._spare_time_s and self._is_demand_known:
+            spare_kbps = self._network.state.headrooms["protection_kbps"][: self._network.link_count]
+            is_unprotected = served_kbps + self._network.sum_by_trunk(spare_kbps) > leased_kbps
+            lasting_kbps = np.where(is_unprotected, steady_kbps, lasting_kbps)
         is_overdue = (now_s >= self._progress_times_s + STALLED_TIMEOUT_S) & (branch_kbps >= self._min_branch_kbps)
         is_overdue |= (now_s >= self._wait_times_s + BLOCKED_TIMEOUT_S) & self._is_edge_blocked
         covered_kbps = np.maximum(leased_kbps, np.maximum(lasting_kbps, branch_kbps * is_overdue))

@@ -156,9 +156,23 @@ class Precedence:
         pairs = select_pairs(pairs, flags[pairs] & REQUESTED == WATCHED)
         return select_pairs(pairs, np.isin(pairs[0], pairs[0][flags[pairs] & ACTIVE != 0]))
 
-    def withdraw_idle_pairs(self) -> None:
-        """Remove the branches of `find_idle_pairs`. They are served again when their channel gets a publisher."""
+    def withdraw_idle_pairs(self, is_exceeded: NDArray[np.bool_]) -> None:
+        """Remove the branches of `find_idle_pairs` whose route enters the target site of a trunk in `is_exceeded`.
+
+        They are served again when their channel gets a publisher.
+        """
         state, pairs = self._network.state, self.find_idle_pairs()
+        is_target = np.isin(state.nodes["site"], self._network.trunks["target_site"][is_exceeded])
+        is_selected, rows, nodes = np.zeros(len(pairs[0]), np.bool_), np.arange(len(pairs[0])), pairs[1]
+        for _ in range(len(state.nodes)):
+            if not len(rows):
+                break
+            is_selected[rows] |= is_target[nodes]
+            nodes = state.parents[pairs[0][rows], nodes]
+            is_pending = ~is_selected[rows] & (nodes < len(state.nodes))
+            is_pending &= state.nodes["is_edge"].take(nodes, mode="clip")
+            rows, nodes = rows[is_pending], nodes[is_pending]
+        pairs = select_pairs(pairs, is_selected)
         with withhold_pairs(self._network, pairs):
             self._editor.admit_channels(sort_distinct(pairs[0]))
         is_unserved = (state.flags[pairs] & ACTIVE == 0) & (state.nodes["rank"][pairs[1]] < UNUSABLE)

@@ -32,6 +32,7 @@ _INITIAL_MOVE_THRESHOLD, _MIN_MOVE_THRESHOLD, _MAX_MOVE_THRESHOLD = 0.1, 0.01, 2
 _THRESHOLD_GAIN = 0.3  # The exponent of the correction; at 0.5 the threshold oscillates.
 _SURGE_MOVE_THRESHOLD = 0.03
 _MIN_SURGE_STEP_SIZE = 8  # Channels.
+_MAX_REBALANCED_BRANCH_COUNT = 1000
 # The headroom waits for a round of surges, so it has a limit on its branches, and this share of a pass's tree searches.
 # A move also needs capacity for both branches.
 _MAX_SURGE_SHARE, _SURGE_BRANCH_COUNTS, _SURGE_SEARCH_DIVISOR = 0.15, (1000, 600_000), 8
@@ -150,6 +151,18 @@ class Router:
         for batch in self._editor.iterate_batches(self._demand.sort_by_value(channels)):
             self._graph.update_costs()
             self._editor.apply_trees(batch.channels, batch.trees, move_cost=0.0)
+
+    def rebalance_relays(self, is_exceeded: NDArray[np.bool_]) -> None:
+        """Choose the relays again of the most valuable channels on the trunks whose headroom exceeds their lease.
+
+        A returned edge relays nothing, so the other relays require more failure spare. The move limit does not apply.
+        """
+        network, trunks = self._network, np.flatnonzero(is_exceeded)
+        channels = self._demand.sort_by_value(network.find_channels_on(trunks[:0], trunks))
+        branch_counts = network.state.channels["branch_count"][channels]
+        channels = channels[np.cumsum(branch_counts) - branch_counts < _MAX_REBALANCED_BRANCH_COUNT]
+        with self._editor.limit_to_leases(channels, is_headroom_usable=is_exceeded):
+            self.refine_relays(channels)
 
     def iterate_surges(self, step_count: int) -> Iterator[None]:
         """Solve the trees that have grown branch by branch again, or the most valuable ones if there are too many.

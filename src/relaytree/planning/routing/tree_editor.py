@@ -253,14 +253,20 @@ class TreeEditor:
             widen_paths(self._network.state, *arguments, _MAX_WIDENED_UTILIZATION)
 
     @contextmanager
-    def limit_to_leases(self, channels: NDArray[Any]) -> Iterator[None]:
-        """Within the block, optional moves of `channels` and their overlaps must fit the leases that have a term."""
+    def limit_to_leases(
+        self, channels: NDArray[Any], is_headroom_usable: NDArray[np.bool_] | bool = False
+    ) -> Iterator[None]:
+        """Within the block, optional moves of `channels` and their overlaps must fit the leases that have a term.
+
+        `is_headroom_usable` selects the trunks on which they may also take the rate of the headroom.
+        """
         network = self._network
         if not network.tariffs.has_terms:
             yield
             return
         capacities_kbps = network.trunks["capacity_kbps"].copy()
         max_kbps = np.ceil(network.trunks["used_kbps"] + self._graph.estimate_free_lease_kbps().clip(0))
+        max_kbps = np.maximum(max_kbps, network.lease_targets_kbps * is_headroom_usable)
         network.trunks["capacity_kbps"] = capacities_kbps.clip(max=np.where(network.tariffs.terms_s, max_kbps, np.inf))
         yield
         network.trunks["capacity_kbps"] = capacities_kbps
