@@ -20,20 +20,32 @@ On real processes, 6 of 6 edges then delivered the former origin's 14 frames, in
 
 | option | result |
 | --- | --- |
-| fetch them from those nodes | Not built. It needs a subscription outside the plan's links, for at most 3 s of frames that precede a gap anyway. |
+| fetch them from those nodes | Not built at first; see below. It needs a subscription outside the plan's links, for at most 3 s of frames that precede a gap anyway. |
 | answer 503 for 2.5 s, so that the client asks another edge | Released to nobody, and removed. The edge cannot know that another one has the frames. If the viewer's former edge has died, none does, and every edge refuses until after the 2 s of a repair. |
-| **add them to the failover's gap** | Chosen. The viewer is live at once, and has one gap like every other. The gap still ends at the new origin's first frame. |
+| add them to the failover's gap | Chosen at first, and still the fallback. The viewer is live at once, and has one gap like every other. The gap still ends at the new origin's first frame. |
 
-**Attempt with [SW3's search](SW3-resume-across-switchover.md):** In `experiments/failover_frame_search.patch`, a node offers the consecutive frames that it has, and the resume searches for up to 0.5 s before it takes the gap.
-It was run on 24 random trees whose former links kept their limits:
+**Second fix, with [SW3's search](SW3-resume-across-switchover.md):** The end of a failover's frames is unknown, so a node offers the consecutive frames that it has, and the edge then searches for the next one.
+The resume takes the gap when a search fails, or 0.5 s after its request. On 24 random trees whose former links kept their limits:
 
-| former origin | resumes that lose frames, without and with it | median wait, without and with it |
-| --- | --- | --- |
-| runs | 11, 0 | 0.03 s, 0.16 s |
-| killed | 16, 4 | 0.03 s, 0.14 s |
-| paused, and not yet noticed | 11, 2 | 0.03 s, 0.51 s |
+| former origin | resumes that lose frames, before | after |
+| --- | ---: | ---: |
+| runs | 10 | 0 |
+| killed | 11 | 7 |
+| paused, and not yet noticed | 10 | 5 |
 
-It was not kept. The end of a failover's frames is unknown, so every resume across one ends with a search that fails. That delays the viewers that have the least of their 2 s left, and after the loss of an origin
-all of their searches would climb the former trees during the repair. Neither cost was measured with the planner or at scale.
+A prototype had 11 to 0, 16 to 4 and 11 to 2 with another script. It was held back, because after the loss of an origin the searches of all viewers would climb the former trees during the repair. Three things were added to it:
 
-**Test:** `tests/node/core/test_resume_across_failover.py`
+| addition | reason |
+| --- | --- |
+| A node with 16 searches of a channel passes on no further one, but still offers its own frames. | Each distinct `after` and each edge started a search. 2,400 simultaneous resumes at six edges now cause 22 requests with one `after`, 100 with 15, and 192 with 400, at most 48 on a link. |
+| The search ends before a buffered first frame can expire. | Two of those 2,400 resumes got 503, because the frames that their edge had expired during the wait. |
+| Frames that an ancestor retains are requested first, and a switchover's offers stay complete. | Neither path should wait for the new search. This was not measured apart. |
+
+Of 20 seeds of `relaytree search` with a backup origin and a fault of an origin, the same one fails before and after.
+
+**Cost:** One field in `FindFrames`. Every resume across a failover ends with a search that fails: with the prototype, the median wait rose from 0.03 s to 0.15 s, and to 0.5 s behind an unnoticed pause.
+It was not measured at full size.
+
+**Open:** A search only climbs, so it misses the frames of an edge's former siblings and descendants. Searches for expired frames can also use up the limit: with 400 distinct values of `after`, as many resumes lost frames as before.
+
+**Tests:** `tests/node/core/test_resume_across_failover.py` and `tests/node/core/test_former_frames.py`.

@@ -263,7 +263,8 @@ class DataPlane(Protocol):
     def fetch_former_frames(self, channel: int, sequences: range) -> bool:
         """Fetch the missing frames of `sequences` along the former origin's tree. Return whether some are awaited.
 
-        `handle_replay_limit` is called if no node there has them all. Repeated calls share one transfer.
+        `handle_replay_limit` is called if no node there has them all, or after a failover the first missing one.
+        Repeated calls share one transfer.
         """
 
     def request_history(self, channel: int, end_sequence: int, listener: HistoryListener) -> None:

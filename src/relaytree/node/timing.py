@@ -47,6 +47,8 @@ PATH_SEARCH_DURATION_S = REPAIR_DURATION_S - RECOVERY_BOUND_S / 4
 SITE_NOTICE_DURATION_S = RECOVERY_BOUND_S / 2
 # How long a node keeps a working parent after the grant of another, and waits before it returns to its primary parent.
 OVERLAP_DURATION_S = RECOVERY_BOUND_S / 4
+# From its request, a resume waits this long for a failed origin's frames from nodes beside its edge's path.
+FAILOVER_SEARCH_TIMEOUT_S = RECOVERY_BOUND_S / 4
 # A channel stays watched this long after a refusal or an end, so that a retry continues the join or the repair.
 RETRY_GRACE_S = RECOVERY_BOUND_S / 4
 # The requests that one failure causes reach a link within this time. Only then may one displace a granted repair.

@@ -411,9 +411,10 @@ class FrameSearch:
     sequences: range
     deadline_s: float
     receiver: "Channel | OutgoingLink"  # The channel at the edge of the resume, and otherwise the link towards it.
+    accepts_prefix: bool  # As in `FindFrames`.
     pending_links: set[IncomingLink] = field(default_factory=set)  # Their sources have not answered.
     source: IncomingLink | None = None  # Of the first offer.
-    awaited_bytes: int = 0  # Of that offer, as far as they are not queued for `receiver`.
+    awaited_bytes: int = 0  # Of that offer, as far as they are not passed to `receiver`.
     frames: list[Buffer] = field(default_factory=list)  # Those that this node has offered from its own buffer.
     is_fetched: bool = False  # The edge of the resume has selected this node's offer.
     assembler: FragmentAssembler = field(default_factory=FragmentAssembler)

@@ -164,6 +164,7 @@ class FindFrames(Message, tag=40):
     search_id: Counter
     sequences: SequenceRange
     timeout_ms: ShortDuration  # For the offer and the frames.
+    accepts_prefix: bool = False  # The former origin's last frame is unknown, as after a failover.
 
 
 class FrameOffer(Message, tag=41):

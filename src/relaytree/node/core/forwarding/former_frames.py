@@ -6,9 +6,13 @@ subscription, so it has no watermark and cannot close a loop. See journal/bugs/S
 1. `FindFrames` climbs the former primary and backup parents. Each node takes part once in a search.
 2. A node that has every frame holds them, and answers with `FrameOffer`. A relay passes on the first offer.
 3. `FetchFrames` follows that offer upwards. The frames return like any resume's, within each link's reservation.
+
+After a failover the last frame is unknown. A node then offers the consecutive frames that it has from the first one on,
+and the edge searches again for the next frame. See journal/bugs/E3-resume-across-failover.md.
 """
 
 import math
+from itertools import takewhile
 
 from relaytree.model.node_plan import NO_NODE
 from relaytree.model.rate_requests import Purpose
@@ -18,7 +22,11 @@ from relaytree.node.core.forwarding.replays import MAX_RANGE_LENGTH
 from relaytree.node.core.state import Channel, FrameSearch, IncomingLink, NodeState, OutgoingLink
 from relaytree.node.core.wire import FRAME_ROUTING_HEADER, FetchFrames, FindFrames, FrameOffer
 from relaytree.node.interface import Buffer
-from relaytree.node.timing import ADMISSION_TIMEOUT_S, MIN_RETRY_DELAY_S
+from relaytree.node.timing import ADMISSION_TIMEOUT_S, FAILOVER_SEARCH_TIMEOUT_S, MIN_RETRY_DELAY_S
+
+# A node with this many searches of a channel sends no further one with `accepts_prefix`. That bounds the messages on
+# a link during a failover's repair, for any number of viewers and edges below it.
+MAX_SEARCH_COUNT = 16
 
 
 def fetch_frames(node: NodeState, channel: Channel, sequences: range) -> bool:
@@ -26,7 +34,8 @@ def fetch_frames(node: NodeState, channel: Channel, sequences: range) -> bool:
     now_s, stop = node.clock(), channel.buffer.find_contiguous_start(sequences.stop - 1)
     if (start := next((each for each in range(sequences.start, stop) if each not in channel.buffer), None)) is None:
         return False
-    for search in node.frame_searches.get(channel.index, {}).values():
+    searches = node.frame_searches.get(channel.index, {})
+    for search in searches.values():
         if search.receiver is not channel or now_s >= search.deadline_s:
             continue
         if not (search.source or search.pending_links):
@@ -36,8 +45,12 @@ def fetch_frames(node: NodeState, channel: Channel, sequences: range) -> bool:
             return True
         elif search.sequences.start > start:
             stop = min(stop, search.sequences.start)
-    search_id, deadline_s = node.generator.getrandbits(62), now_s + ADMISSION_TIMEOUT_S
-    search = FrameSearch(search_id, channel.index, range(start, stop), deadline_s, channel)
+    accepts_prefix = node.plan.get_assignment(channel.index).is_failover
+    if accepts_prefix and len(searches) >= MAX_SEARCH_COUNT:
+        return True  # The resume retries at the next frame, until its timeout.
+    deadline_s = now_s + (FAILOVER_SEARCH_TIMEOUT_S if accepts_prefix else ADMISSION_TIMEOUT_S)
+    search_id = node.generator.getrandbits(62)
+    search = FrameSearch(search_id, channel.index, range(start, stop), deadline_s, channel, accepts_prefix)
     node.frame_searches.setdefault(channel.index, {})[search_id] = search
     _query_sources(node, search)
     return bool(search.pending_links)
@@ -50,18 +63,24 @@ def handle_request(node: NodeState, link: OutgoingLink, request: FindFrames | Fe
             _start_transfer(node, search)
         return
     sequences = range(*request.sequences)
-    if search is not None or not sequences or sequences.stop > sequences.start + MAX_RANGE_LENGTH:
+    is_oversized = not request.accepts_prefix and sequences.stop > sequences.start + MAX_RANGE_LENGTH
+    if search is not None or not sequences or is_oversized:
         node.send_to_child(link, FrameOffer(request.channel, request.search_id))
         return
-    search = FrameSearch(request.search_id, request.channel, sequences, node.clock() + request.timeout_ms / 1000, link)
-    node.frame_searches.setdefault(request.channel, {})[request.search_id] = search
+    deadline_s = node.clock() + request.timeout_ms / 1000
+    search = FrameSearch(request.search_id, request.channel, sequences, deadline_s, link, request.accepts_prefix)
+    searches = node.frame_searches.setdefault(request.channel, {})
+    searches[request.search_id] = search
     link.frame_searches[search] = None
     channel = node.channels.get(request.channel)
-    if channel is not None and all(sequence in channel.buffer for sequence in sequences):
-        search.frames = [channel.buffer[sequence] for sequence in sequences]
+    prefix = [] if channel is None else list(takewhile(channel.buffer.__contains__, sequences))
+    if channel is not None and prefix and (request.accepts_prefix or prefix[-1] == sequences[-1]):
+        search.frames = [channel.buffer[sequence] for sequence in prefix]
         offsets_ms = {first: offset for first, offset in channel.clocks.offsets_ms.items() if first < sequences.stop}
         size_bytes = sum(map(len, search.frames))
         node.send_to_child(link, FrameOffer(request.channel, search.search_id, size_bytes, offsets_ms))
+    elif request.accepts_prefix and len(searches) > MAX_SEARCH_COUNT:
+        _fail_search(node, search)
     else:
         _query_sources(node, search, link.target)
 
@@ -98,6 +117,9 @@ def receive_fragment(node: NodeState, link: IncomingLink, fragment: bytes) -> No
         if not isinstance(search.receiver, Channel):
             _queue_frame(search, search.receiver, frame)
         elif node.channels.get(index) is search.receiver:
+            search.awaited_bytes -= len(frame)
+            if search.accepts_prefix and search.awaited_bytes <= 0:
+                search.deadline_s = node.clock()  # Another node may have the frames after this prefix.
             frames.receive_replayed_frame(node, search.receiver, frame)
 
 
@@ -121,12 +143,13 @@ def _query_sources(node: NodeState, search: FrameSearch, requester: int = NO_NOD
     """Under overload, a viewer's replay would delay running streams, so no such link is asked."""
     now_s, sequences = node.clock(), (search.sequences.start, search.sequences.stop)
     timeout_ms = math.floor(1000 * max(0.0, search.deadline_s - now_s))
+    request = FindFrames(search.channel, search.search_id, sequences, timeout_ms, search.accepts_prefix)
     sources = node.plan.former_parents.get(search.channel, node.incoming_links)  # A restarted edge has none.
     links = filter(None, map(node.incoming_links.get, sorted(set(sources) - {requester})))
     for link in () if node.overload.is_ingress_limited(now_s) else links:
         if link.row.limit_kbps and link.is_reachable and not (link.is_slow(now_s) or link.capacity.is_overloaded):
             link.outbox += node.create_ping(link)  # Its answer gives the clock offset of an idle link.
-            node.send_to_parent(link, FindFrames(search.channel, search.search_id, sequences, timeout_ms))
+            node.send_to_parent(link, request)
             search.pending_links.add(link)
     if not search.pending_links:
         _fail_search(node, search)

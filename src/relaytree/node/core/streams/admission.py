@@ -21,6 +21,7 @@ from relaytree.node.interface import DataPlane
 from relaytree.node.timing import (
     ADMISSION_TIMEOUT_S,
     CHECK_INTERVAL_S,
+    FAILOVER_SEARCH_TIMEOUT_S,
     KEEPALIVE_INTERVAL_S,
     MIN_RETRY_DELAY_S,
     OVERLAP_DURATION_S,
@@ -231,9 +232,21 @@ class Admission:
         viewer.retained_replay_sequences |= first_sequences
 
     def _fetch_former_frames(self, viewer: Viewer, sequences: range, now_s: float) -> bool:
-        """Return whether `sequences` end at a switchover, and some of them are awaited from its former tree."""
+        """Return whether `sequences` end at a change of the origin, and some are awaited from its former tree."""
         assignment = self._data_plane.plan.get_assignment(self._channel)
-        if assignment.switchover is None:  # Otherwise the final sequence number has not arrived.
+        if assignment.is_failover:
+            elapsed_s = now_s - viewer.request_time_s
+            if sequences.stop != assignment.epoch << EPOCH_SHIFT or elapsed_s >= FAILOVER_SEARCH_TIMEOUT_S:
+                return False
+            frames = self._data_plane.get_buffered_frames(self._channel)
+            sequence = next((each for each in sequences if each not in frames), None)
+            if sequence is None or sequence in self._data_plane.find_retained_sequences(self._channel):
+                return False  # An ancestor replays it.
+            # A buffered first frame must not expire during the search.
+            max_age_s = REPLAY_DURATION_S - FAILOVER_SEARCH_TIMEOUT_S * (sequences.start in frames) + elapsed_s
+            if self._compute_age_s(sequences.start, is_extrapolated=False) >= max_age_s:
+                return False
+        elif assignment.switchover is None:  # Otherwise the final sequence number has not arrived.
             if assignment.last_sequence != sequences.stop - 1:
                 return False
             frames = self._data_plane.get_buffered_frames(self._channel)
