@@ -17,4 +17,7 @@ Requiring a healthy path at the adoption failed, because the former origin may a
 **Short partitions.** Leader contact is sampled each second, so partitions of 1.3 and 1.7 s still gave 9 and 22 late frames. An edge that had frames until the
 adoption now also skips if the grant shows that the new origin's first frame would be late. Both cases then had none. Such an edge requests a replay one round trip later.
 
+**MPEG-TS.** If the new origin's next keyframe is over 2 s away, its frames permit only a repeat from the latest keyframe or a [frozen player](X3-frozen-player-after-missed-failover.md).
+Avoiding both requires the former origin to serve those edges after the heal, until that keyframe. That is not built: it stops when it adopts the failover, and its tree has no reservation in the new plan.
+
 **Test.** `tests/node/forwarding/test_partitioned_origin.py`.
