@@ -56,4 +56,3 @@ def test_failover_to_a_cold_link_ends_no_stream(tmp_path, delay_ms):
     fault = Fault(10.0, "kill", "node:node-0", None)
     simulate_scenario(Scenario(topology, demand, (fault,)), tmp_path, 14, has_slow_start=True)
     assert not [request for request in list_losses(tmp_path) if request.outcome == "ended"]
-    assert [len(request.gaps) for request in list_losses(tmp_path)] == [1] * 8

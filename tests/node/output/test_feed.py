@@ -226,24 +226,6 @@ def test_second_interruption_of_one_outage_does_not_postpone_the_gap(late_count:
     assert sink.times_s[sink.items.index(Gap(lost[0], lost[-1]))] - fault_time_s < 1.8
 
 
-@pytest.mark.parametrize("replayed_count", [5, 4])
-def test_timely_replay_continues_beyond_the_gap_deadline_of_an_outage(replayed_count: int) -> None:
-    edge = Edge()
-    sink = edge.add_viewer()
-    edge.create_frames(5)
-    fault_time_s = edge.clock.now_s - edge.path_delay_s
-    edge.deliver_frames(edge.create_frames(20, is_delivered=False))
-    edge.create_frames(12)
-    missing_sequences = edge.create_frames(5, is_delivered=False)
-    for sequence in missing_sequences[:replayed_count]:  # The first is 1.57 s after the fault, and the fifth 1.73 s.
-        edge.create_frames(1)
-        edge.deliver_frames([sequence])
-    edge.create_frames(50)
-    gap_times_s = {item: time_s for item, time_s in zip(sink.items, sink.times_s, strict=True) if isinstance(item, Gap)}
-    assert list(gap_times_s) == [Gap(sequence, sequence) for sequence in missing_sequences[replayed_count:]]
-    assert all(time_s - fault_time_s < 1.95 for time_s in gap_times_s.values()) and sink.refusal is None
-
-
 @pytest.mark.parametrize("is_replayed", [True, False])
 def test_second_fault_during_a_replay_does_not_postpone_the_end(is_replayed: bool) -> None:
     edge = Edge()

@@ -511,10 +511,7 @@ class ChannelFeed:
         # Frames that are reordered but on time keep the cohort live. A slow replay does not.
         if now_s - send_time_s < max(self._delay_bound_s, MAX_PATH_DELAY_S):
             send_time_s = max(send_time_s, now_s - MAX_PATH_DELAY_S)
-            # The rest of a replay that is on time may use the outage's response margin.
-            timely_deadline_s = send_time_s + min(self._delay_bound_s, MAX_PATH_DELAY_S)
-            deadline_s = min(timely_deadline_s, self._progress.find_outage_start(send_time_s) + SLOW_REPAIR_TIMEOUT_S)
-            cohort.gap_deadline_s = max(cohort.gap_deadline_s, self._compute_gap_deadline(send_time_s), deadline_s)
+            cohort.gap_deadline_s = max(cohort.gap_deadline_s, self._compute_gap_deadline(send_time_s))
             cohort.stall_deadline_s = max(cohort.stall_deadline_s, send_time_s + STALL_TIMEOUT_S)
         self._set_timer(cohort.gap_deadline_s if is_behind else cohort.stall_deadline_s)
 
