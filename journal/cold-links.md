@@ -15,7 +15,7 @@ Without privileges, Linux offers no option for the initial window or the restart
 | Padding of one byte in each segment, because the window counts segments | Not built. It needs no tokens, but the receiver's window grows only with bytes. |
 | Padding at all times | Not built. With Linux's defaults, every idle link would carry about half of its reservation. |
 | **Padding for a few round trips, after a connection, a new subscription or a higher limit** | Kept. |
-| **A join on a cold link is a doubtful admission probe** | Kept. Padding cannot help a keyframe in a link's first round trips. |
+| **A join on a cold link is an admission probe** | Kept. Padding cannot help a keyframe in a link's first round trips. A viewer that requires a replay ends the probe ([YE1](bugs/YE1-resume-waits-for-cold-link-probe.md)). |
 | **A successor's links of 40 ms or more connect before a failover's verdict**, instead of those of 100 ms | Kept. The link had no time to warm up between its handshake and its first frame. |
 
 Padding takes only the free part of the window and the tokens that no keyframe needs. It pauses while the round trip shows a queue. It ends at the window that the token bucket cannot fill,
@@ -54,7 +54,7 @@ It now leaves room for what the link has really sent.
 ## Cost
 
 - A long link sends up to about twice its final window of padding, inside its reservation.
-- A join on a cold link starts 0.4 to 1.2 s later than its grant.
+- A join at the live frame on a cold link starts 0.4 to 1.2 s later than its grant.
 - In a plan of up to 5,000 branches with trunks of 40 ms, a stall of an origin of over 0.3 s causes two epochs, and briefly reserves 200 kbit/s on each of its successor's long links.
 
 ## What remains

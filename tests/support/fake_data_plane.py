@@ -173,6 +173,9 @@ class FakeDataPlane:
     def find_retained_sequences(self, channel: int) -> range:
         return range(0)
 
+    def end_cold_probe(self, channel: int) -> None:
+        pass
+
     def fetch_former_frames(self, channel: int, sequences: range) -> bool:
         return False
 

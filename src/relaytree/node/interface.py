@@ -260,6 +260,9 @@ class DataPlane(Protocol):
         Frames that a failure interrupts are fetched without this call.
         """
 
+    def end_cold_probe(self, channel: int) -> None:
+        """End the admission probe of `channel` if its only cause is TCP's slow start."""
+
     def fetch_former_frames(self, channel: int, sequences: range) -> bool:
         """Fetch the missing frames of `sequences` along the former origin's tree. Return whether some are awaited.
 

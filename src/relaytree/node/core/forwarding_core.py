@@ -273,6 +273,9 @@ class ForwardingCore:
         missing_frames.require_frames(state, frame_range, now_s)
         self._schedule_update(state)
 
+    def end_cold_probe(self, channel: int) -> None:
+        admission_probes.end_cold_probe(self.state, self.state.channels[channel])
+
     def fetch_former_frames(self, channel: int, sequences: range) -> bool:
         self.state.checks.request_check(self.state.clock())
         self.state.environment.schedule_processing()

@@ -72,8 +72,9 @@ class AdmissionState(IntEnum):
     """See `subscriptions.admission_probes`. The highest value along a path applies."""
 
     ADMITTED = 0
-    DOUBTFUL = 1
-    ABOVE_CAPACITY = 2
+    COLD = 1
+    DOUBTFUL = 2
+    ABOVE_CAPACITY = 3
 
 
 class PathState(IntEnum):

@@ -7,7 +7,7 @@ excess frame either: the next frames may have low priority too, and would starve
 
 import math
 import statistics
-from collections.abc import Iterable
+from collections.abc import Collection
 from itertools import pairwise
 
 from relaytree.model.origin_assignment import EPOCH_SHIFT
@@ -63,13 +63,15 @@ class Admission:
         return self._data_plane.plan.directory.channels[self._channel]
 
     def select_starts(
-        self, viewers: Iterable[Viewer], now_s: float, live_sequence: int | None
+        self, viewers: Collection[Viewer], now_s: float, live_sequence: int | None
     ) -> list[tuple[Viewer, int, int]]:
         """Return (viewer, first sequence number, first frame) of those that can start, and request what others lack.
 
         A gap precedes the first frame if the two numbers differ. `live_sequence` is the next live frame, if known.
         """
         self._is_interval_current = False
+        if any(viewer.after_sequence is not None or viewer.keyframe_timeout_s is not None for viewer in viewers):
+            self._data_plane.end_cold_probe(self._channel)
         # The grant tells which frames have expired.
         if self.last_sequence < 0 or self._data_plane.get_overload(self._channel) is not None:
             return []

@@ -4,8 +4,8 @@ Such a join starts as an *admission probe*: its frames flow, but no stream depen
 
 state           of a join that                           fails with           passes
 ADMITTED        has no reason for doubt
+COLD            exceeds a window in TCP's slow start     lasting evidence     with that window, or with a replay
 DOUBTFUL        may exceed a capacity not yet measured   lasting evidence     without a backlog, or at its deadline
-                or a window in TCP's slow start
 ABOVE_CAPACITY  exceeds a measured capacity              a queue at that rate without a backlog
 """
 
@@ -181,8 +181,10 @@ def add_downstream(node: NodeState, downstream: Downstream, is_child_probing: bo
     if not egress.measured.can_carry(egress.load_kbps, now_s):
         downstream.own_admission_state = AdmissionState.ABOVE_CAPACITY
         downstream.admission_time_s = max(downstream.admission_time_s, egress.measured.start_probe(now_s))
-    elif is_child_probing or _may_delay_sibling(node, downstream, now_s) or _meets_cold_link(downstream):
+    elif is_child_probing or _may_delay_sibling(node, downstream, now_s):
         downstream.own_admission_state = AdmissionState.DOUBTFUL
+    elif _meets_cold_link(downstream):
+        downstream.own_admission_state = AdmissionState.COLD
 
 
 def _meets_cold_link(downstream: Downstream) -> bool:
@@ -229,8 +231,8 @@ def update_probes(node: NodeState, channels: Iterable[Channel], now_s: float) ->
             _update_upstream(node, channel.route.active, now_s)
         is_probing = bool(channel.admission_state)
         for downstream in channel.children.downstreams.values():
-            if downstream.own_admission_state and _has_downstream_passed(node, downstream, now_s):
-                downstream.own_admission_state = AdmissionState.ADMITTED
+            if downstream.own_admission_state:
+                _update_downstream(node, downstream, now_s)
             if channel.is_healthy and downstream.admission_state < downstream.notified_admission_state:
                 downstream.notified_admission_state = downstream.admission_state
                 node.send_to_child(downstream.link, AdmissionNotice(channel.index, downstream.admission_state))
@@ -239,11 +241,22 @@ def update_probes(node: NodeState, channels: Iterable[Channel], now_s: float) ->
             node.probing_channels.pop(channel, None)
 
 
-def _has_downstream_passed(node: NodeState, downstream: Downstream, now_s: float) -> bool:
+def _update_downstream(node: NodeState, downstream: Downstream, now_s: float) -> None:
     overtime_s, link = now_s - downstream.admission_time_s, downstream.link
-    if not 0 <= overtime_s < ADMISSION_PROBE_DURATION_S:
-        return overtime_s > 0
-    return not (node.overload.egress.lag_s or is_link_cold(link.shaper, link.load))
+    if overtime_s >= ADMISSION_PROBE_DURATION_S:
+        downstream.own_admission_state = AdmissionState.ADMITTED
+    elif overtime_s >= 0 and not node.overload.egress.lag_s:
+        is_cold = is_link_cold(link.shaper, link.load)
+        downstream.own_admission_state = AdmissionState.COLD if is_cold else AdmissionState.ADMITTED
+
+
+def end_cold_probe(node: NodeState, channel: Channel, downstream: Downstream | None = None) -> None:
+    """Admit `channel` and `downstream` if they are only `COLD`: a replay's frames would expire during that probe."""
+    if downstream is not None and downstream.own_admission_state is AdmissionState.COLD:
+        downstream.own_admission_state = AdmissionState.ADMITTED
+    if (upstream := channel.route.active) is not None and upstream.parent_admission_state is AdmissionState.COLD:
+        upstream.parent_admission_state = AdmissionState.ADMITTED
+        node.mark_changed(channel)
 
 
 def _update_upstream(node: NodeState, upstream: Upstream, now_s: float) -> None:
@@ -254,7 +267,8 @@ def _update_upstream(node: NodeState, upstream: Upstream, now_s: float) -> None:
     # A viewer starts with the next frame, which must arrive before its request times out.
     timeout_s = ADMISSION_PROBE_TIMEOUT_S - 1 / node.plan.directory.channels[channel.index].fps
     is_due = viewers.watcher is not None and timeout_s <= now_s - viewers.watch_time_s < ADMISSION_TIMEOUT_S
-    if upstream.admission_state is AdmissionState.DOUBTFUL and is_due and not _has_failed_recently(channel, now_s):
+    is_doubtful = upstream.admission_state in (AdmissionState.COLD, AdmissionState.DOUBTFUL)
+    if is_doubtful and is_due and not _has_failed_recently(channel, now_s):
         upstream.own_admission_state = upstream.parent_admission_state = AdmissionState.ADMITTED
     elif upstream.own_admission_state and now_s >= upstream.admission_time_s and _has_passed(node, upstream, now_s):
         upstream.own_admission_state = AdmissionState.ADMITTED

@@ -96,8 +96,10 @@ class DownstreamManager:
                 downstream.has_alternative = message.has_alternative
                 self._node.request_update(downstream.channel)
         elif isinstance(message, RequestFrames):
+            admission_probes.end_cold_probe(self._node, downstream.channel, downstream)
             self._handle_frame_request(downstream, message)
         elif isinstance(message, RequestHistory):
+            admission_probes.end_cold_probe(self._node, downstream.channel, downstream)
             histories.serve_request(self._node, downstream, message)
         else:
             self.close_downstream(downstream)
