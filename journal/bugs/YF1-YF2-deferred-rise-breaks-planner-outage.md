@@ -19,6 +19,7 @@ If the served rate and the failure spare still exceed the lease 2 s later, it ri
 
 **Cost.** Up to 1,000 branches move beyond the move limit for each return, and only behind an exceeded lease. A lease rises if that does not suffice, or if one node returns while the one that caused the excess is still out.
 While an edge is out, the spare stays deferred, which U19 lists. With real processes, the rolling restart, drain and pause of XF2 still leave the lease at 25 (one run each).
+Seeds 8101 to 8140 with nearly full leases, as in XF2, fail in the same 9 seeds as after that fix. The parent commit ran the 8 seeds that differed at all: it has the same violations, and three of them lease 4 to 16 Mbit/s less (28 of 6,476 in all).
 
 **Test.** `test_returned_edge_restores_the_failure_spare_within_the_lease` and `test_failure_spare_that_exceeds_the_lease_after_a_recovery_raises_it` in `tests/planning/test_leases.py`.
 
