@@ -14,5 +14,6 @@ So no new link could admit the first channel until others had stopped too.
 | **The same, and the next batch waits until the new trees are reserved, for at most 3 s.** | No gap and no `end` at three capacities, and none in the tester's script. |
 
 **Cost.** Such a drain takes up to one GOP for each batch instead of one in all. In the second attempt, the 8 channels took six batches and 10 s. If a single channel cannot move, because a split link requires more rate, all still move together.
+The same cause remained for batches that fit beside their former trees: see [YE2](YE2-next-batch-takes-released-rate.md).
 
 **Test.** `tests/virtual_time/test_switchover_on_full_trunk.py`

@@ -118,7 +118,7 @@ class SwitchoverPlanner:
         self.former_tree_end_s = -math.inf
         # By source and target: the limit of a link before its target was lost, and when its last frames expire.
         self._lost_links: dict[tuple[int, int], tuple[int, float]] = {}
-        self._releasing_channels: set[int] = set()  # The latest batch, if it did not fit beside its former trees.
+        self._releasing_channels: set[int] = set()  # The latest batch, until its new trees are reserved.
 
     def is_release_pending(self, network: Network, now_s: float) -> bool:
         """Return whether the latest batch waits for the rate of its former trees, which another batch would share."""
@@ -172,7 +172,9 @@ class SwitchoverPlanner:
             count //= 2
         is_release_required = not moved_channels
         if is_release_required:
-            moved_channels = self._releasing_channels = _move_into_released_rate(planner, successors, condition)
+            moved_channels = _move_into_released_rate(planner, successors, condition)
+        # A batch that fits beside its former trees can also lack rate until they end, if failure spare has taken it.
+        self._releasing_channels = moved_channels
         changes, ledger = {}, network.state.ledger
         for index in sorted(moved_channels):
             ledger["lease_kbps"][former_links[index]] = ledger["limit_kbps"][former_links[index]]
