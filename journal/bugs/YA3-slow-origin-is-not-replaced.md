@@ -6,6 +6,5 @@
 - **Fix.** A node whose stalls end streams reports itself among its shed sources, at once. For an origin, that suffices for a failover, unless the successor reports the same.
   Waiting for the planner's confirmation of an overload, 3 s, would be too late. A switchover would give no gap, but waits for a keyframe while streams end.
 - **Result.** The tester's script fails over after 1.7 s, and ends no stream.
-- **Second fix (YD5).** Another tester stalled the successor 8 s later. A channel may not return for 30 s after a shortage, which both origins may share. An origin's own stalls now lift that bar.
 - **Cost.** A stall of over 0.4 s within 4 s of another stall now gives the channel's viewers a gap marker, even if the origin then recovers.
 - **Test.** `tests/virtual_time/test_slow_origin.py`.
