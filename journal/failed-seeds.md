@@ -81,3 +81,17 @@ The first 30 seeds from 55101 with a backup origin, at 71e9c119 and after the fi
 
 These fixes help none of those seeds. The same nine fail, and 55140 now has three frames that are 52 ms too late, just after the heal of a cut. Its changes of origin are the same as before, within 25 ms.
 The gap of 55125 is [SW3](bugs/SW3-resume-across-switchover.md)'s, as far as its log shows: a relay died while a switchover waited, and only the former origin had the frames.
+
+## Seeds 9001 to 9200
+
+34 failed at d0be4293, and 23 at 516e944b. The fixes between them were tried on these seeds, so new ones may fail more often. 9082, 9103 and 9176 are new failures, and were not traced.
+
+| violation | seeds before | after |
+| --- | ---: | ---: |
+| `feasible_refusal` | 21 | 8 |
+| `keyframe_delay`; `delay` | 11; 5 | 6; 7 |
+| `interruption` | 7 | 6 |
+| `gap` | 3 | 5 |
+| `slow_heal`; `stall`; `slow_answer`; `numbering` | 3; 1; 0; 1 | 3; 2; 1; 0 |
+
+Two are errors of the checker, and were left in it. In 9155, the first frame after a heal was late because the publisher was stalled. In 9180, the checker finds capacity for a resume without counting its replay.

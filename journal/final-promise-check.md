@@ -79,6 +79,15 @@ The last run followed the last change of the code: seed 5303 at 9c2ceedf, with `
 37,028 HLS parts. The delay's p99 was 169 ms, and the CPUs were 63% busy. No rule about order, gaps, repair, delay, answers, HLS, epochs, reservations or loops was broken.
 `check.py` still **exits 1**, for the first two finds below. Neither the checker nor the product was changed after it.
 
+### With slowdowns, at 516e944b
+
+Another independent tester (a model) added throttled trunks and relays, and slowed relays and leaders. Seed 4401 then ran once on a quiet host: 329 processes, 32 faults in 208 s, 1,676 pairs, 4,822,301 frames
+and 36,638 HLS parts. The delay's p99 was 145 ms, and the CPUs were 53% busy. **`check.py` found no violation,** and found all 26 planted errors.
+
+It counts, and does not reject, three HLS starts of over 2 s, 35 late HLS parts, and two `capacity` refusals without a planner majority.
+A reviewer named three more leniencies of this version. Audio before a publisher's first keyframe escapes the checks of order and duplicates; the run had 77 such frames.
+The 1 s for unmarked lateness restarts after each marked frame. The gaps of a slowed edge are excused.
+
 ## Finds
 
 | find | outcome |
