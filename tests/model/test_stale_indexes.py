@@ -1,6 +1,6 @@
 """A node's plan across snapshots, which may or may not descend from its epoch."""
 
-from relaytree.model.node_plan import Directory, NodePlan, NodeUpdate, encode_directory
+from relaytree.model.node_plan import Directory, NodePlan, NodeUpdate, SiteUpdate, encode_directory
 from relaytree.model.origin_assignment import OriginAssignment
 from relaytree.model.topology import Channel, Node
 
@@ -29,3 +29,12 @@ def test_origin_publishes_nothing_between_a_lost_assignment_and_a_later_one():
         assert not plan.can_publish(0)
     adopt_snapshot(plan, 7002, "a", {0: OriginAssignment(0, 7002)})
     assert plan.can_publish(0)
+
+
+def test_node_whose_routes_outlast_a_lost_channel_adopts_its_new_assignment():
+    plan = NodePlan("origin")
+    directory = Directory(NODES, tuple(Channel(name, 0, 100, 25, 1, 2) for name in "ab"))
+    plan.apply_update(NodeUpdate(2, "", None, encode_directory(directory), site=SiteUpdate(None, b"\xff" * 16, b"")))
+    adopt_snapshot(plan, 7000, "a", {})
+    adopt_snapshot(plan, 7001, "ab", {1: OriginAssignment(1, 7001)})
+    assert plan.get_planned_assignment(1).node == 1

@@ -190,7 +190,7 @@ class NodePlan:
         self._complete_superseded_switchovers(update)
         former_trees = self._find_former_trees(update)
         for channel, assignment in update.origin_assignments.items():
-            has_route = channel * ROUTE_FIELD_COUNT < len(self._routes)
+            has_route = channel < min(len(self.directory.channels), len(self._routes) // ROUTE_FIELD_COUNT)
             if has_route and assignment.node != self.get_planned_assignment(channel).node:
                 self.former_parents[channel] = self.get_parents(channel)
         if self.epoch is not None and update.base_epoch is None:
