@@ -6,4 +6,5 @@
   shed those repairs because they shared the full trunk, but did not report that. Virtual time did not show it in 80 runs, because its gateway always shed a channel too.
 - **Wrong guess.** I first reported the source while a leaving channel was still on its link. The script passed, but a trace showed that those channels had already been closed there.
 - **Fix.** A standby that sheds a repair for a shared trunk reports its source. The failover now comes after 1.0 s, and the script passed 8 of 8 runs.
+- **Cost.** One more report when a standby sheds such a repair. The bill was not measured.
 - **Test.** `test_standby_reports_the_origin_whose_full_trunk_has_made_it_shed_repairs`, which injects the gateway's notice.
